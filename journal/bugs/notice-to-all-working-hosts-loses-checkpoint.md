@@ -11,4 +11,4 @@ To keep the last host until a replacement has joined was not tried: a preemption
 
 **Test.** `test_spares_go_on_from_the_checkpoint_if_all_hosts_with_ranks_get_notice`.
 
-**Cost.** If all ranks crash at once some time after a notice, they too are started once more. Without `--max-restarts`, inherited files are not rewound for that start, as they are not for a replacement.
+**Cost.** If all ranks crash at once some time after a notice, they too are started once more. That start [did not rewind inherited files](restart-after-notice-reads-spent-input.md) at first.

@@ -641,6 +641,7 @@ void NodeAgent::leave(JobResult departure) {
 
 void NodeAgent::leave_if_due() {
   if (!due_departure_ || job_.attempt().termination().sigterm_grace().is_running()) return;
+  job_.attempt().attribution().ledger().announce_told();
   const bool is_flushed = last_flush_.may_leave();
   if ((protection_ || hand_over_.may_leave()) && is_flushed) leave(*due_departure_);
 }

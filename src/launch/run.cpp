@@ -295,9 +295,10 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .cut_signal = relay ? std::move(relay->input_cut) : options.input_comparison.cut_signal(),
       .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
   std::shared_ptr<const agent::InheritedFiles> inherited_files;
-  if (options.job.protect || options.job.max_restarts > 0) {
+  const std::vector<int> descriptors = agent::inheritable_descriptors();
+  if (keeps_all_input(options.job) || !descriptors.empty()) {
     inherited_files = std::make_shared<const agent::InheritedFiles>(
-        agent::inheritable_descriptors(), spool, options.job.protect.has_value());
+        descriptors, spool, options.job.protect.has_value(), !keeps_all_input(options.job));
   }
   for (agent::Resources& node : nodes) {
     node.input_spool = spool;

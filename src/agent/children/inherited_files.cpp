@@ -111,8 +111,10 @@ std::vector<InheritedFiles::File> InheritedFiles::find_files(std::span<const int
 }
 
 InheritedFiles::InheritedFiles(std::span<const int> descriptors,
-                               std::shared_ptr<const InputSpool> input, bool is_protected)
+                               std::shared_ptr<const InputSpool> input, bool is_protected,
+                               bool shares_at_first)
     : is_protected_(is_protected),
+      shares_at_first_(shares_at_first),
       input_(std::move(input)),
       files_(find_files(descriptors)),
       uses_(files_.size()) {
@@ -144,6 +146,7 @@ void InheritedFiles::renew(Generation generation) const {
 }
 
 Descriptor InheritedFiles::open_for_attempt(const File& file, Generation generation) const {
+  if (generation == 0 && shares_at_first_) return file.duplicate();
   const off_t reached = offset_of(file.descriptor());
   const off_t wanted = generation == 0 || file.is_input() ? file.offset : reached;
   Descriptor substitute = file.must_be_shared ? Descriptor() : file.open_again();
@@ -233,9 +236,9 @@ void InheritedFiles::hand_back() const {
   }
 }
 
-void InheritedFiles::hand_back_after_attempts(const File& file, off_t reached) {
+void InheritedFiles::hand_back_after_attempts(const File& file, off_t reached) const {
   if (!file.use->has_substitute || reached == file.offset) return;
-  if (offset_of(file.descriptor()) != file.offset) {
+  if (offset_of(file.descriptor()) != file.offset && !shares_at_first_) {
     throw Error(fmt::format(
         "the job and its caller have both gone on in {}, so they may have used the same part of "
         "it\n"

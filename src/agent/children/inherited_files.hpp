@@ -29,6 +29,8 @@ namespace tocsin::agent {
 //   a substitute would wait for      moved.
 //   written at its end               shares the offset, and a restart leaves it alone.
 //
+// A job with neither flag restarts only after a notice, and shares all offsets until then.
+//
 // Under --protect, the tracers note each use by the job:
 //
 //   The file is                      After a fault
@@ -45,7 +47,7 @@ class InheritedFiles {
  public:
   // Make it before the agents are forked.
   InheritedFiles(std::span<const int> descriptors, std::shared_ptr<const InputSpool> input,
-                 bool is_protected);
+                 bool is_protected, bool shares_at_first = false);
 
   [[nodiscard]] bool is_empty() const {
     return files_.empty() && input_->kind() != InputSpool::Kind::file;
@@ -100,10 +102,11 @@ class InheritedFiles {
   // These make the description that all the machine's ranks of a generation get for `file`.
   [[nodiscard]] Descriptor open_for_attempt(const File& file, Generation generation) const;
   [[nodiscard]] static Descriptor open_for_rollback(const File& file);
-  static void hand_back_after_attempts(const File& file, off_t reached);
+  void hand_back_after_attempts(const File& file, off_t reached) const;
   static void hand_back_after_rollbacks(const File& file, off_t reached);
 
   bool is_protected_;
+  bool shares_at_first_;
   std::shared_ptr<const InputSpool> input_;
   pid_t supervisor_ = ::getpid();
   mutable bool is_renewed_ = false;  // In this agent. Until then the offsets are the caller's.

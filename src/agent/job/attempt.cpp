@@ -86,10 +86,16 @@ void Attempt::on_eviction(const protocol::Eviction& eviction) {
   const ProcessId first{eviction.node, number_, 0};
   post_failure({.whole_node = true, .death = {first}});
   spawner_.on_eviction(eviction.node);
-  attribution_.on_eviction(eviction, bool(services_.checkpoint_server.confirmed().committed));
+  attribution_.on_eviction(eviction);
   if (const auto victim = attribution_.ledger().any_process_on(eviction.node)) {
+    if (eviction.cause == protocol::EvictionCause::left) note_loss_by_notice();
     termination_.on_loss(*victim);
   }
+}
+
+void Attempt::note_loss_by_notice() {
+  if (!context_.settings.protect && services_.checkpoint_server.confirmed().committed)
+    attribution_.on_handed_over();
 }
 
 void Attempt::on_decided(const protocol::Decided& decided) {
@@ -442,6 +448,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   if (ended_late_.contains(record.process) && !may_be_cause) return;
   attribution_.on_exit_record(record);
   is_killed_by_shutdown_ |= record.was_killed() && services_.host_health.has_notice();
+  if (is_killed_by_shutdown_) note_loss_by_notice();
   if (!placement_.rank_of(record.process)) spawner_.on_exit_record(record);
   if (record.kind() == ExitRecord::Kind::succeeded) {
     if (record.has_departed)

@@ -83,6 +83,7 @@ class Attempt final : Process::Observer {
   [[nodiscard]] std::map<NodeId, Instant> awaited_hosts(Instant now);
 
   [[nodiscard]] std::uint16_t number() const { return number_; }
+  [[nodiscard]] std::uint16_t restarts() const { return restarts_; }
   [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
   // Spares included, but not the nodes that have joined since this attempt was planned.
   [[nodiscard]] std::span<const NodeId> hosts() const { return recovery_.plan().hosts; }
@@ -111,6 +112,7 @@ class Attempt final : Process::Observer {
   void on_exit_record(const ExitRecord& exit_record) override;
 
   [[nodiscard]] const ProcessNames& names() const { return local_processes_.names(); }
+  void note_loss_by_notice();
   void post_failure(const board::FailureRecord& failure);
   [[nodiscard]] CrashLoopDetector::Checkpoints checkpoints() const;
   void stop_if_crash_looping(const ExitRecord& exit_record);
@@ -131,6 +133,7 @@ class Attempt final : Process::Observer {
   Services services_;
   const protocol::Recovery& recovery_;
   std::uint16_t number_;
+  std::uint16_t restarts_ = recovery_.plan().restarts;
   protocol::Placement placement_;
   std::map<std::uint32_t, ExitRecord> deaths_here_;
   std::set<std::uint32_t> dead_ranks_;
@@ -144,7 +147,7 @@ class Attempt final : Process::Observer {
   FailureAttribution attribution_;
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};
-  HangWatch hang_watch_{context_, local_processes_, attribution_, number_, hosts()};
+  HangWatch hang_watch_{context_, local_processes_, attribution_, number_, restarts_, hosts()};
   BusyGauge busy_gauge_{context_, number(), local_processes_};
   enum class Search : std::uint8_t { not_begun, running, done };
   Search wrapper_search_ = Search::not_begun;

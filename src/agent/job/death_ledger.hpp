@@ -28,6 +28,7 @@ class DeathLedger {
   // It has succeeded and its output is safe, so the loss of its node would cost nothing of it.
   void on_finished(ProcessId spawned);
   void on_told(std::span<const ProcessId> dead);
+  void announce_told();  // It follows by itself, but a node that leaves may be gone by then.
 
   // Events from any node.
   void on_announced(const protocol::Announcement& announcement);
@@ -39,7 +40,6 @@ class DeathLedger {
 
  private:
   void announce_residents();
-  void announce_told();
 
   const AgentContext& context_;
   const protocol::Placement& placement_;

@@ -140,11 +140,8 @@ void FailureAttribution::on_announced(const protocol::Announcement& announcement
   }
 }
 
-void FailureAttribution::on_eviction(const protocol::Eviction& eviction, bool has_checkpoint) {
+void FailureAttribution::on_eviction(const protocol::Eviction& eviction) {
   ledger_.on_eviction(eviction.node);
-  seen_here_.set(StatusFlag::handed_over, has_checkpoint && !context_.settings.protect &&
-                                              eviction.cause == protocol::EvictionCause::left &&
-                                              ledger_.any_process_on(eviction.node));
   const auto blocks = placement_.blocks_on(eviction.node);
   const std::string held = !blocks.empty()                         ? ranks_in_words(blocks)
                            : ledger_.any_process_on(eviction.node) ? "with spawned processes"

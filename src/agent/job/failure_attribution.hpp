@@ -72,7 +72,8 @@ class FailureAttribution {
 
   // Events from any node.
   void on_announced(const protocol::Announcement& announcement);
-  void on_eviction(const protocol::Eviction& eviction, bool has_checkpoint);
+  void on_eviction(const protocol::Eviction& eviction);
+  void on_handed_over() { seen_here_.set(StatusFlag::handed_over); }
 
   // The agents have agreed that this death fails the job, since nobody was told of it.
   void blame_untold_death(ProcessId victim);

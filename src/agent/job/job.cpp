@@ -145,7 +145,7 @@ protocol::Recovery::HostState Job::state() {
 }
 
 bool Job::survives_evictions() const {
-  return rollback_ != nullptr || attempt_->number() < context_.settings.max_restarts ||
+  return rollback_ != nullptr || recovery_.has_generations_left() ||
          attempt_->attribution().status_flags().has(protocol::StatusFlag::handles_errors);
 }
 
@@ -227,9 +227,10 @@ void Job::replace_attempt() {
 
   const std::string crash = attempt_->attribution().crash();
   const protocol::Placement earlier = attempt_->placement();
+  const bool is_counted = plan.restarts > attempt_->restarts();
   make_attempt();
   const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);
-  if (!is_first && !is_stopped) report_recovery(crash);
+  if (!is_first && !is_stopped) report_recovery(crash, is_counted);
   if (!is_stopped && !plan.before_overfilling) warn_of_sharing(earlier);
 }
 
@@ -254,7 +255,7 @@ void Job::warn_of_sharing(const protocol::Placement& earlier) const {
       context_.describe(self), count));
 }
 
-void Job::report_recovery(const std::string& crash) const {
+void Job::report_recovery(const std::string& crash, bool is_counted) const {
   const protocol::Plan& plan = recovery_.plan();
   const AgentSettings& settings = context_.settings;
   LogEvent event{
@@ -267,10 +268,10 @@ void Job::report_recovery(const std::string& crash) const {
 
   if (recovery_.first_host() != settings.self) return;
   const std::string next = rollback_ != nullptr ? describe_rollback(plan)
-                           : plan.generation > settings.max_restarts
+                           : !is_counted
                                ? "Starting all ranks again, since none is left to repair the job."
                                : fmt::format("Starting all ranks again: restart {} of at most {}.",
-                                             plan.generation, settings.max_restarts);
+                                             plan.restarts, settings.max_restarts);
   context_.print(fmt::format("{}\n  {}", crash, next));
 }
 
@@ -303,7 +304,9 @@ void Job::freeze() {
   HostHealth& health = services_.host_health;
   if (rollback_ == nullptr) {
     if (health.weigh_deaths()) health.exclude_for_deaths();
-    return recovery_.on_frozen(generation, {0, health.statement()});
+    protocol::Recovery::Frozen frozen{0, health.statement()};
+    if (health.has_notice()) frozen.passed_over = {context_.settings.self};
+    return recovery_.on_frozen(generation, std::move(frozen));
   }
   rollback_->freeze(generation, [this, generation, &health](std::uint64_t newest_version) {
     const auto finish = [=, this, &health](bool moves_ranks) {

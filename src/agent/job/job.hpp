@@ -59,7 +59,7 @@ class Job final : protocol::Recovery::Host {
   void replace_attempt();
   void make_attempt();
   void post_newcomer_count();
-  void report_recovery(const std::string& crash) const;
+  void report_recovery(const std::string& crash, bool is_counted) const;
   void mark_earlier_run(protocol::Phase phase);
   void warn_of_sharing(const protocol::Placement& earlier) const;
   void begin_rollback_phase(protocol::Phase phase);

@@ -16,12 +16,13 @@ constexpr std::uint8_t hang_status = 124;  // As of timeout(1).
 }  // namespace
 
 HangWatch::HangWatch(const AgentContext& context, LocalProcesses& processes,
-                     FailureAttribution& attribution, std::uint16_t attempt,
+                     FailureAttribution& attribution, std::uint16_t attempt, std::uint16_t restarts,
                      std::span<const NodeId> hosts)
     : context_(context),
       processes_(processes),
       attribution_(attribution),
       attempt_(attempt),
+      restarts_(restarts),
       hosts_(hosts.begin(), hosts.end()) {
   if (context.settings.hang_timeout)
     timer_.start(*context.settings.hang_timeout / checks_per_timeout);
@@ -79,7 +80,7 @@ void HangWatch::act_if_all_stand_still() {
     text += "\nIf the last checkpoint hangs too, `tocsin rewind` goes back to an older one.";
   const bool may_go_on = hangs_ != nullptr
                              ? ++*hangs_ < hangs_max || attribution_.falls_back({hang_status, text})
-                             : attempt_ < settings.max_restarts;
+                             : restarts_ < settings.max_restarts;
   may_go_on ? attribution_.interrupt({hang_status, text}) : attribution_.stop({hang_status, text});
 }
 

@@ -20,7 +20,7 @@ namespace tocsin::agent {
 class HangWatch {
  public:
   HangWatch(const AgentContext& context, LocalProcesses& processes, FailureAttribution& attribution,
-            std::uint16_t attempt, std::span<const NodeId> hosts);
+            std::uint16_t attempt, std::uint16_t restarts, std::span<const NodeId> hosts);
 
   void on_report(NodeId from, const HangReport& report);
   // The time for which a checkpoint parks the processes does not count.
@@ -39,6 +39,7 @@ class HangWatch {
   LocalProcesses& processes_;
   FailureAttribution& attribution_;
   std::uint16_t attempt_;
+  std::uint16_t restarts_;
   std::vector<NodeId> hosts_;
   Timer timer_{context_.loop, [this] { check(); }};
   OperationCounts counts_;

@@ -43,6 +43,7 @@ struct Plan {
   // placement.
   std::optional<Placement> before_overfilling;
   std::optional<Fallback> fallback;
+  Generation restarts = 0;  // The generations that count against --max-restarts.
 
   // The checkpoint whose processes are restored. The files go back to `version`.
   [[nodiscard]] std::uint64_t version_of_processes() const {
@@ -52,7 +53,7 @@ struct Plan {
   friend bool operator==(const Plan&, const Plan&) = default;
   static auto fields(auto& self) {
     return std::tie(self.generation, self.placement, self.version, self.lost, self.hosts,
-                    self.before_overfilling, self.fallback);
+                    self.before_overfilling, self.fallback, self.restarts);
   }
 };
 

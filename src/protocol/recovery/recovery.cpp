@@ -23,6 +23,13 @@ struct Newcomers {
   }
 };
 
+// Hosts that leave may take the last ranks with them, so that none is left to start replacements.
+// Those then start as a new generation, which does not count against --max-restarts.
+bool is_vacated(StatusFlags flags) {
+  return flags.has(StatusFlag::handed_over) && !flags.has(StatusFlag::aborted) &&
+         !flags.has(StatusFlag::exited_nonzero) && !flags.has(StatusFlag::succeeded);
+}
+
 // Of several hosts' wishes the oldest wins. One is stale if the job has had a checkpoint since.
 void choose_fallback(Plan& plan, const std::set<Fallback>& wanted) {
   const auto chosen = std::ranges::find_if(wanted, [&](const Fallback& each) {
@@ -253,6 +260,7 @@ void Recovery::forget_voters(const std::vector<ProcessId>& dead) {
 
 void Recovery::make_plan(const std::vector<Bytes>& notes) {
   if (has_begun_) ++plan_.generation;
+  if (has_begun_ && !is_vacated(agreed_)) ++plan_.restarts;
   plan_.version = 0;
   plan_.hosts.resize(voters_.size());
   std::ranges::transform(voters_, plan_.hosts.begin(), &ProcessId::node);
@@ -289,6 +297,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
   if (policy_.protect) {
     move_ranks(unavailable, limits, machines, passed_over);
   } else {
+    if (unavailable.size() + passed_over.size() < seat_count_) unavailable.merge(passed_over);
     plan_.placement = Placement(policy_.shape.with_seats(seat_count_), unavailable);
   }
   unavailable.merge(passed_over);
@@ -332,20 +341,14 @@ void Recovery::enter(Phase phase) {
 // A protected program's abort is its own failure, unless a fault struck too. The dead lose their
 // file locks at once, so a survivor may have read what they left half written. If the failure is
 // the program's own after all, the next generation repeats it.
-//
-// Hosts that leave may take the last ranks with them, so that none is left to start replacements.
-// Those then start as a new generation, which needs no --max-restarts.
 bool Recovery::may_recover(StatusFlags flags) const {
   if (policy_.protect && flags.has(StatusFlag::aborted) && !flags.has(StatusFlag::struck))
     return false;
-  const bool is_vacated = flags.has(StatusFlag::handed_over) && !flags.has(StatusFlag::aborted) &&
-                          !flags.has(StatusFlag::exited_nonzero) &&
-                          !flags.has(StatusFlag::succeeded);
-  return flags.crashed() && !is_final(flags) && (has_generations_left() || is_vacated);
+  return flags.crashed() && !is_final(flags) && (has_generations_left() || is_vacated(flags));
 }
 
 bool Recovery::has_generations_left() const {
-  return plan_.generation <
+  return plan_.restarts <
          (policy_.protect ? std::numeric_limits<Generation>::max() : policy_.max_restarts);
 }
 
