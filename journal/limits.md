@@ -218,16 +218,20 @@ So a folder [keeps older versions, and a job tries them](fallback-checkpoints.md
 
 ## The same bytes from another command
 
-A finished step has appended `2` to an empty `table`. In one history the script now runs `: >table; printf 2 >>table` before that step. In the other, the user has run `touch table`, or has copied the case without its times.
-The step arrives with the same words, records and descriptors, and the file has the same bytes and a newer time. The first history needs `22`, and the second `2`.
+**This is a price, and no impossibility.** A second reader refuted it as a limit, and the bug stays open.
 
-| Attempt to refute it | Why it fails |
+A finished step has appended `2` to an empty `table`. In one history the script now runs `: >table; printf 2 >>table` before that step. In the other, the user has run `touch table`, or has copied the case without its times.
+The step arrives with the same words, records and descriptors, and the file has the same bytes and a newer time. The first history needs `22` or a refusal, and the second `2` or a refusal.
+
+| Way out | Its price |
 |---|---|
 | Compare the inode or the time of birth | `: >table` keeps both, and a copy keeps neither |
 | Put an extended attribute on the file | It outlasts the truncation, and a plain command sets none |
-| Refuse whenever the time has changed | That refuses the second history, and every script in which a plain command appends after the step |
+| Refuse if the size is as the step left it, and the time is not | It takes a few lines, and is safe. But it refuses the second history, and a script whose plain `sort -o table table` follows the step. It misses a command that writes the same bytes and more |
+| Reserve room past the file's end, which a truncation frees | On ext4 that tells `: >table` from `touch`. It was not tried on NFS, an append may use the room up, and `rm table` still looks like a copy |
+| Refuse only if the script has been edited too | It needs the script's digest in the record. It was not tried |
 
-No second reader has tried to refute this.
+We have not paid for a rare loss with the refusal of ordinary scripts.
 
 ## A step in a batch job of its own
 

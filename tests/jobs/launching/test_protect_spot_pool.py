@@ -151,6 +151,26 @@ def test_a_notice_that_closes_the_login_loses_no_output(new_site, job, hosts, ki
     assert {record["number"] for record in job.records("step")} >= set(range(steps))
 
 
+# Known issue (ends): Under ssh, a run ends with 1 and reports a gap in its output if a host's SIGTERM closes its login just while a checkpoint
+# waits for that host's output.
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
+def test_nor_does_one_that_comes_while_a_checkpoint_waits_for_the_output(new_site, job):
+    site = new_site(3).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h[0-2]", *FLAGS[:-1], "1h", ORDINARY, "counts_aloud")
+    job.wait_for_output("^step")
+    processes.send([processes.oldest(tocsin_on(site, 0))], signal.SIGSTOP)
+    time.sleep(0.1)  # The rank prints meanwhile.
+    site.launch(job, "tocsin", "checkpoint", "--timeout", "3m")
+    time.sleep(2)  # No event tells of the flush, which now waits for the proxy.
+    preempt(site, 0, closes_login=True)
+    job.wait_until(lambda: job.events("rollback"), "the job to go on")
+    (job.folder / "stop").touch()
+    status = job.wait_for_exit(launcher)
+    if status != 0 and "contact with h0 was lost" not in job.stderr:
+        pytest.fail(job.stderr)
+    assert status == 0
+
+
 def test_a_run_whose_hosts_are_preempted_in_waves_goes_on_with_those_that_return(new_site, job):
     """The first wave's notice outlasts the job, and the last host never returns."""
     site = new_site(3).start_sshd()
