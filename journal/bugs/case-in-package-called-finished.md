@@ -9,7 +9,7 @@ or if a Python module read it, and had its byte code cached.
 the source of a cached module.
 
 **Fix.** Only the folders that a distribution fills are the system's. Byte code stands for its source. An installed module is recorded if it looks at the environment, and only a name in quotes counts there.
-The scripts of the usual interpreters are known by their names (`base/script_name.hpp`).
+The scripts of the usual interpreters are known by their names.
 
 **Then.** The first fix recorded a package as one folder. A tester found that this missed its compiled parts, and refused a resume for a word in any of its files, such as `COLORTERM`.
 The second missed a module of constants, so one that quotes a word in capitals is recorded too: `test_one_module_may_name_the_variable_that_another_reads`.

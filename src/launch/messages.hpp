@@ -14,13 +14,15 @@ namespace tocsin::launch {
   return std::string(program_invocation_short_name) + ": " + text + "\n";
 }
 
+inline void say(const std::string& text) { std::fputs(as_message(text).c_str(), stderr); }
+
 // Returns the exit status that `body` returns; or prints what it throws, and returns failure.
 template <typename Body>
 [[nodiscard]] int report_errors(const Body& body) {
   try {
     return body();
   } catch (const std::exception& error) {
-    std::fputs(as_message(error.what()).c_str(), stderr);
+    say(error.what());
     return EXIT_FAILURE;
   }
 }

@@ -33,13 +33,6 @@ constexpr std::time_t last_moment = 30;    // In seconds before the time limit.
 constexpr std::time_t give_up_moment = 5;  // The same, for a run that could not be stopped.
 constexpr int requeue_tries_max = 3;
 
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
-void say(const std::string& text) { fmt::print(stderr, "{}", as_message(text)); }
-
 // Of those that a resume could take. Zero if there is none.
 store::Stamp newest_flush_in(const std::string& path) try {
   const Descriptor folder = store::open_folder(path, store::FolderUse::read).handle;

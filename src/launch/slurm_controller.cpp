@@ -14,11 +14,6 @@ namespace {
 
 constexpr int not_found_status = 127;  // Of a shell.
 
-std::string variable(const std::string& name) {
-  const char* value = std::getenv(name.c_str());
-  return value != nullptr ? value : "";
-}
-
 // The rest of the first line that begins with `start`.
 std::optional<std::string> line_after(const std::string& start, const std::string& text) {
   std::istringstream lines(text);
@@ -43,6 +38,11 @@ std::optional<std::string> ask_once(const std::string& command) {
 }
 
 }  // namespace
+
+std::string variable(const std::string& name) {
+  const char* value = std::getenv(name.c_str());
+  return value != nullptr ? value : "";
+}
 
 std::string script_for_slurm(const std::string& command) {
   return "unset $(env | grep -oE '^S(QUEUE|INFO|CONTROL)_[A-Z_]*'); "

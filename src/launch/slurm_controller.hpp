@@ -12,6 +12,8 @@
 
 namespace tocsin::launch {
 
+[[nodiscard]] std::string variable(const std::string& name);  // Empty if it is not set.
+
 // Runs a shell command that begins with squeue, sinfo or scontrol. Returns what that has printed,
 // which is nothing if Slurm has no such job or is not installed, or nullopt if every try fails.
 [[nodiscard]] std::optional<std::string> ask_slurm(const std::string& command, int tries_max = 3);

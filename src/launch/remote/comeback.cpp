@@ -84,9 +84,7 @@ HostSearch await_enough_hosts(const RunOptions& options, Words words, HostTable&
     if (proxies.signal()) return {.signal = proxies.signal()};
     if (wait.empty()) return {on_hosts(options, roll.present)};
   }
-  fmt::print(
-      stderr, "{}",
-      as_message("the run does not go on, since the hosts that got SIGTERM have not restarted"));
+  say("the run does not go on, since the hosts that got SIGTERM have not restarted");
   return {};
 }
 

@@ -232,9 +232,8 @@ bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options) {
     options.hosts.pop_back();
   }
   options.job.spare_nodes = static_cast<std::uint32_t>(idle_nodes - lost_nodes);
-  fmt::print(stderr, "{}",
-             as_message(fmt::format("the job starts without {}, and so with {} spare nodes",
-                                    list_briefly(names), options.job.spare_nodes)));
+  say(fmt::format("the job starts without {}, and so with {} spare nodes", list_briefly(names),
+                  options.job.spare_nodes));
   return true;
 }
 
@@ -260,7 +259,7 @@ std::optional<Instant> end_of_allocation(const RunOptions& options) {
   try {
     if (const auto seconds = seconds_left_in_allocation()) return Clock::now() + *seconds * 1s;
   } catch (const Error& error) {
-    fmt::print(stderr, "{}", as_message(error.what()));
+    say(error.what());
   }
   return std::nullopt;
 }
@@ -412,11 +411,8 @@ Ending launch_job(RunOptions options, Words words) {
   prepare_process();
   const auto outsider = std::ranges::find(options.listed_hosts, "", &ListedHost::node);
   if (std::getenv("SLURM_JOB_ID") != nullptr && outsider != options.listed_hosts.end()) {
-    fmt::print(
-        stderr, "{}",
-        as_message(
-            outsider->name +
-            " is no node of this Slurm job, so all hosts are started by ssh, outside Slurm"));
+    say(outsider->name +
+        " is no node of this Slurm job, so all hosts are started by ssh, outside Slurm");
   }
   leave_out(hosts_lost_from_allocation(options), options);
   // Slurm gives no host back to an allocation.

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <ranges>
 
 #include "agent/children/process_table.hpp"
 #include "snapshot/files/tracee.hpp"
@@ -102,6 +103,14 @@ pid_t own_script() {
 
 bool is_scripts_stream(int descriptor) {
   return is_scripts(link_of(::getpid(), descriptor), descriptor);
+}
+
+// While a shell redirects one of its streams, it keeps the old one at a descriptor from 10 on.
+bool is_scripts_log(const std::string& path) {
+  return std::ranges::any_of(own_callers(), [&](pid_t caller) {
+    const auto has_it = [&](int number) { return is_same_file(path, link_of(caller, number)); };
+    return has_it(STDERR_FILENO) || std::ranges::any_of(std::views::iota(10, 20), has_it);
+  });
 }
 
 std::vector<std::string> files_fed_by(int pipe) {

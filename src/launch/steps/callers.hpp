@@ -23,6 +23,8 @@ namespace tocsin::launch {
 // Whether that script has the file behind `descriptor` as its own, as it has Slurm's log. It has
 // not in `mpiexec ... >table`, `mpiexec ... | sort` or `$(mpiexec ...)`.
 [[nodiscard]] bool is_scripts_stream(int descriptor);
+// Whether that script prints its errors to `path`, also if a function's redirection hides that.
+[[nodiscard]] bool is_scripts_log(const std::string& path);
 
 // The files that the rest of a pipeline has open to write, but not to append to, as `table` is in
 // `mpiexec ... | sort >table`.

@@ -50,16 +50,17 @@ std::int64_t modified_ns(const struct stat& status) {
   return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
 }
 
+off_t offset_of(int descriptor) { return ::lseek(descriptor, 0, SEEK_CUR); }
+
 bool is_output_file(int descriptor) {
-  const struct stat status = status_of(descriptor);
-  return S_ISREG(status.st_mode) && (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
-         (descriptor <= redirected_max || status.st_uid == ::geteuid());
+  return (::fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+         (descriptor <= redirected_max || status_of(descriptor).st_uid == ::geteuid());
 }
 
 // As after `3<>file`, unless the script has emptied that. To print there would overwrite something.
 bool is_updated_in_place(int descriptor) {
   return (::fcntl(descriptor, F_GETFL) & (O_ACCMODE | O_APPEND)) == O_RDWR &&
-         ::lseek(descriptor, 0, SEEK_CUR) != status_of(descriptor).st_size;
+         offset_of(descriptor) != status_of(descriptor).st_size;
 }
 
 std::string link_of(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
@@ -93,13 +94,21 @@ bool has_reader(int pipe) {
 
 std::uint64_t Delivery::Stream::position() const {
   if (path.empty()) return 0;
-  return appends ? status_of(number).st_size : ::lseek(number, 0, SEEK_CUR);
+  return appends ? status_of(number).st_size : offset_of(number);
 }
 
 // Somebody else's shell may have opened a file that this user cannot read. It then seems empty.
 MappedText Delivery::Stream::contents() const {
   const Descriptor file(path.empty() ? -1 : ::open(link_of(number).c_str(), O_RDONLY | O_CLOEXEC));
   return file ? MappedText(file.get()) : MappedText();
+}
+
+// The next run of the script opens the path, where the ranks may have put another file, as by
+// `sed -i`. Another file in the place of a log is rather that of a rotation.
+Descriptor Delivery::Stream::replacement() const {
+  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const bool is_other = S_ISREG(status_of(file.get()).st_mode) && !is_same_file(file.get(), number);
+  return is_other && (sources == 0 || !is_log) ? std::move(file) : Descriptor();
 }
 
 std::string Delivery::Stream::describe() const {
@@ -114,9 +123,12 @@ Delivery::Delivery(const RunOptions& options, OtherUses uses)
   if (!is_merged) add_stream(STDERR_FILENO, of_errors);
   for (const int number : agent::inheritable_descriptors()) {
     const auto is_known = [&](const Stream& other) { return is_same_file(number, other.number); };
-    if (is_output_file(number) && std::ranges::none_of(streams_, is_known)) add_stream(number, 0);
+    if (!S_ISREG(status_of(number).st_mode) || std::ranges::any_of(streams_, is_known)) continue;
+    if (!options.is_step && !is_output_file(number)) continue;
+    files_[number] = {.from = offset_of(number), .growth = -status_of(number).st_size};
+    if (is_output_file(number)) add_stream(number, 0);
   }
-  if (streams_.empty()) return;
+  if (streams_.empty() && files_.empty()) return;
   const std::string& name = options.job.protect->folder;
   try {
     make_checkpoint_folder(name);
@@ -250,6 +262,40 @@ bool Delivery::is_left_to_later_step(const Stream& stream, std::string_view want
       stream.path, folder_->name()));
 }
 
+std::string Delivery::name_of_use(int number) const {
+  return fmt::format("{}{}.{}", FileUse::prefix, options_.host_index.value_or(0), number);
+}
+
+// For a file that the run has rewritten, or has written only by name. No lines are added to those.
+bool Delivery::settle_without_mending(Stream& stream, std::string_view wanted) {
+  const FileUse use = folder_->load<FileUse>(name_of_use(stream.number)).value_or(FileUse{});
+  // Whoever waits in `flock 200` has emptied the file of `200>lock`.
+  const bool is_by_name =
+      stream.sources == 0 && use.from == use.to && (stream.appends || wanted.empty());
+  if ((!is_by_name && use.rewritten.empty()) || !stream.part ||
+      !folder_->has(copy_prefix + stream.key))
+    return false;
+  const MappedText contents = stream.contents();
+  const std::string_view held = contents.text();
+  const Digest before = stream.part->before;
+  const bool has_start = begins_with(held, before);
+  if (use.rewritten.empty())
+    return stream.appends && !(has_start && wanted.starts_with(held.substr(before.size)));
+  if (has_start && held.size() == before.size) {
+    checked(::ftruncate(stream.number, 0), "write to " + stream.path);
+    ::lseek(stream.number, 0, SEEK_SET);
+    print(stream, wanted);
+    return stream.is_refilled = true;
+  }
+  if (is_by_name || options_.skips_if_finished.value_or(false) ||
+      (stream.appends && (held.starts_with(wanted) || uses_.changed_to.contains(stream.path))))
+    return true;
+  throw Error(fmt::format(
+      "{} is neither as the run in {} has rewritten it, nor as it had found it\n  To run it again, "
+      "remove its folder. To go on with the file as it is, add `--if-finished skip`.",
+      stream.path, folder_->name()));
+}
+
 // Another run may have printed the very same bytes in its place.
 void Delivery::forget_lost_part(Stream& stream) const {
   if (!stream.part || stream.path.empty()) return;
@@ -353,17 +399,17 @@ void Delivery::leave(Stream& stream, Part::State state) const {
   save(stream, state);
 }
 
-// The next run of the script opens the path, where the ranks may have put another file, as by
-// `sed -i`. All of that is the run's, unless it begins as the first did.
-void Delivery::copy_part(Stream& stream) const {
-  const Descriptor named(::open(stream.path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  const bool is_replaced = stream.sources == 0 && S_ISREG(status_of(named.get()).st_mode) &&
-                           !is_same_file(named.get(), stream.number);
-  const MappedText contents = is_replaced ? MappedText(named.get()) : stream.contents();
+void Delivery::copy_part(const Stream& stream) {
+  const Descriptor other = stream.replacement();
+  const MappedText contents = other ? MappedText(other.get()) : stream.contents();
   const std::string_view text = contents.text();
-  if (is_replaced && !begins_with(text, stream.part.value().before))
-    stream.part->before = digest_of("");
-  const std::size_t start = std::min(text.size(), stream.part.value().before.size);
+  std::size_t start = std::min(text.size(), stream.part.value().before.size);
+  if (!begins_with(text, stream.part->before) &&
+      ::access(link_of(stream.number).c_str(), R_OK) == 0) {
+    files_[stream.number].rewritten = stream.path;
+    folder_->store(name_of_use(stream.number), files_[stream.number]);
+    start = 0;
+  }
   folder_->replace(copy_prefix + stream.key,
                    [&](int file) { write_whole(file, text.substr(start), folder_->name()); });
 }
@@ -383,6 +429,7 @@ void Delivery::give_back(Stream& stream, const Transcripts& transcripts) {
     if (options_.is_step && (stream.sources >> number & 1) != 0)
       agent::forget_unprinted_lines(folder_->route(), number);
   }
+  if (settle_without_mending(stream, output)) return;
   forget_lost_part(stream);
   if (is_left_to_later_step(stream, output)) return;
   mend(stream, output);
@@ -395,11 +442,15 @@ void Delivery::give_back(Stream& stream, const Transcripts& transcripts) {
 }
 
 int Delivery::repeat() {
-  if (streams_.empty()) return EXIT_SUCCESS;
+  if (!folder_) return EXIT_SUCCESS;
   const Transcripts transcripts(*folder_, options_, std::nullopt);
   for (Stream& stream : streams_) {
     if (stream.sources == 0 && !folder_->has(copy_prefix + stream.key)) {
-      if (!options_.is_step || stream.appends || stream.is_scripts ||
+      const auto use = folder_->load<FileUse>(name_of_use(stream.number));
+      // Release 0.4.0-rc has no part for a high descriptor, which is usually a lock's.
+      const bool is_unused = use ? use->from == use->to && use->growth == 0
+                                 : stream.number > redirected_max && !stream.part;
+      if (!options_.is_step || stream.appends || stream.is_scripts || is_unused ||
           options_.skips_if_finished.value_or(false))
         continue;
       throw Error(fmt::format(
@@ -413,6 +464,12 @@ int Delivery::repeat() {
     if (!was_complete && !transcripts.are_whole()) check_no_gap(stream);
     if (!was_complete && !stream.is_exact && !stream.is_log) replace_copy(stream, transcripts);
     if (!was_complete || stream.is_refilled) leave(stream, Part::State::complete);
+  }
+  // The script's next command goes on from where the run had left each offset.
+  for (const auto& [number, now] : files_) {
+    const auto use = folder_->load<FileUse>(name_of_use(number));
+    if (use && use->from == now.from && use->to <= status_of(number).st_size)
+      ::lseek(number, use->to, SEEK_SET);
   }
   return has_lost_reader_ ? 128 + SIGPIPE : EXIT_SUCCESS;
 }
@@ -437,11 +494,13 @@ void Delivery::begin(RunOptions& options) {
     // Only the hosts may have the run's checkpoints.
     const bool begins_afresh =
         has_record_of_run(folder_->route()) ? has_no_checkpoint : was_complete;
+    if (was_complete) folder_->remove(name_of_use(stream.number));
     if (begins_afresh && (!options_.is_step || stream.sources == 0)) {
       folder_->remove(copy);
       if (stream.sources != 0) stream.part.reset();
     }
     give_back(stream, transcripts);
+    folder_->remove(name_of_use(stream.number));
     save(stream, Part::State::in_job);
     if (!stream.path.empty()) writes_.push_back({stream.path, stream.position()});
     if (stream.sources == 0) {
@@ -473,7 +532,9 @@ bool Delivery::complete(Stream& stream, const Transcripts& transcripts) {
       !transcripts.are_whole() || has_same_output(copy.text(), transcripts, stream.sources);
   const MappedText output = is_right ? MappedText() : print_out(stream, transcripts);
   const std::string_view wanted = is_right ? copy.text() : output.text();
-  if (!stream.path.empty()) {
+  if (stream.replacement()) {
+    copy_part(stream);
+  } else if (!stream.path.empty()) {
     mend(stream, wanted);
     const std::size_t size = stream.contents().text().size();
     const bool has_other_bytes = !stream.is_exact || size != stream.position();
@@ -499,11 +560,16 @@ bool Delivery::complete(Stream& stream, const Transcripts& transcripts) {
 int Delivery::end(int status, bool has_ended) {
   const bool has_succeeded = status == EXIT_SUCCESS;
   // After a failure, the folder's disk may have stalled.
-  if (streams_.empty() ||
+  if (!folder_ ||
       !(has_succeeded || status == agent::saved_status || (has_ended && options_.is_step)))
     return status;
   std::optional<Transcripts> transcripts;
   if (has_ended && options_.requeues) transcripts.emplace(*folder_, options_, std::nullopt);
+  for (auto& [number, use] : files_) {
+    use.to = offset_of(number);
+    use.growth += status_of(number).st_size;
+    folder_->store(name_of_use(number), use);
+  }
   bool is_delivered = true;
   for (Stream& stream : streams_) {
     if (transcripts && !transcripts->are_whole()) check_no_gap(stream);
@@ -517,10 +583,8 @@ int Delivery::end(int status, bool has_ended) {
   }
   if (!has_succeeded) return status;
   if (is_delivered) return has_lost_reader_ ? 128 + SIGPIPE : status;
-  fmt::print(
-      stderr, "{}",
-      as_message("the step has finished, but a fault has repeated or lost lines in its pipe\n"
-                 "  Run the script again. The step is then skipped, and prints each line once."));
+  say("the step has finished, but a fault has repeated or lost lines in its pipe\n"
+      "  Run the script again. The step is then skipped, and prints each line once.");
   return agent::saved_status;
 }
 
@@ -534,10 +598,10 @@ bool Delivery::may_print_notice() const {
 std::vector<StepRecord::Captured> Delivery::captured() const {
   std::vector<StepRecord::Captured> files;
   for (const Stream& stream : streams_) {
-    if (stream.is_scripts && stream.is_log) continue;
+    const bool is_own_log = stream.is_scripts && stream.is_log;
     if (!stream.path.empty()) {
-      files.push_back({stream.path, !stream.appends});
-    } else {
+      files.push_back({stream.path, !stream.appends && !is_own_log});
+    } else if (!is_own_log) {
       for (std::string& path : files_fed_by(stream.number))
         files.push_back({std::move(path), true});
     }

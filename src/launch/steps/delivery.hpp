@@ -15,6 +15,9 @@
 // A log is a pipe that has standard error, and what the script itself was started with, unless that
 // is a file for standard output alone. A run that is no step treats its files as logs, and prints
 // nothing again to a pipe or to a new file. Only with --requeue does it have transcripts.
+//
+// Two kinds of file are filled again only if they are provably as the run had found them: one that
+// it has rewritten, as by `sed -i`, and one that it has written only by name, such as a locked one.
 #pragma once
 
 #include "launch/options.hpp"
@@ -29,6 +32,21 @@ struct OtherUses {
   std::map<std::string, std::uint64_t> written_from;
   // A later step has changed the file to that. An empty digest stands for anything.
   std::multimap<std::string, Digest> changed_to;
+};
+
+// What the last job of a run has done with a regular file that mpiexec was started with.
+struct FileUse {
+  static constexpr std::string_view magic = "TocsUse1";
+  static constexpr std::string_view prefix = ".tocsin-printed-use.";
+
+  std::int64_t from = 0;  // The descriptor's offset before and after.
+  std::int64_t to = 0;
+  std::int64_t growth = 0;
+  std::string rewritten;  // Its path, if it no longer begins as it did. The copy is then of all.
+
+  static auto fields(auto& self) {
+    return std::tie(self.from, self.to, self.growth, self.rewritten);
+  }
 };
 
 // Its members throw Error.
@@ -78,6 +96,7 @@ class Delivery {
 
     [[nodiscard]] std::uint64_t position() const;
     [[nodiscard]] MappedText contents() const;
+    [[nodiscard]] Descriptor replacement() const;
     [[nodiscard]] std::string describe() const;
   };
 
@@ -90,13 +109,15 @@ class Delivery {
   [[nodiscard]] bool is_due(const Stream& stream, const Transcripts& transcripts) const;
   void check_no_gap(Stream& stream) const;
   [[nodiscard]] bool is_left_to_later_step(const Stream& stream, std::string_view wanted) const;
+  [[nodiscard]] std::string name_of_use(int number) const;
+  [[nodiscard]] bool settle_without_mending(Stream& stream, std::string_view wanted);
   void forget_lost_part(Stream& stream) const;
   void mend(Stream& stream, std::string_view wanted);
   void give_back(Stream& stream, const Transcripts& transcripts);
   void print(const Stream& stream, std::string_view text);
   void add_to_copy(const Stream& stream, std::string_view lines) const;
   [[nodiscard]] bool complete(Stream& stream, const Transcripts& transcripts);
-  void copy_part(Stream& stream) const;
+  void copy_part(const Stream& stream);
   void replace_copy(const Stream& stream, const Transcripts& transcripts) const;
   void leave(Stream& stream, Part::State state) const;
   void save(Stream& stream, Part::State state) const;
@@ -105,6 +126,7 @@ class Delivery {
   OtherUses uses_;
   std::optional<OwnFolder> folder_;
   std::vector<Stream> streams_;
+  std::map<int, FileUse> files_;  // By their descriptors, for this job.
   std::vector<Visit::Write> writes_;
   bool is_new_launcher_ = false;  // The folder has no part of any stream.
   bool has_lost_reader_ = false;

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/mark_file.hpp"
+#include "launch/steps/callers.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -112,6 +113,8 @@ std::vector<std::string> LeftFiles::begin() {
   std::vector<std::string> paths;
   for (const std::string& path : captured_) {
     if (std::ranges::count(own_.captured, path, &StepRecord::Captured::path) > 0) continue;
+    // The script's own log changes all the time, also while a step prints elsewhere.
+    if (is_scripts_log(path)) continue;
     paths.push_back(path);
     const FileState& state = at_begin_.emplace_back(FileState::glance_at(path));
     const auto [first, last] = known_.equal_range(path);
@@ -146,6 +149,8 @@ std::multimap<std::string, Digest> changes_by_step(const OwnFolder& folder, std:
     for (const std::string& path : read_notes(folder.route(), changed_prefix))
       changes.emplace(path, Digest{});
   }
+  for (const std::string& name : folder.names(FileUse::prefix))
+    changes.emplace(folder.load<FileUse>(name).value_or(FileUse{}).rewritten, Digest{});
   return changes;
 }
 

@@ -11,6 +11,7 @@
 #include "base/mark_file.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
+#include "launch/slurm_controller.hpp"
 #include "launch/steps/arguments.hpp"
 #include "launch/steps/callers.hpp"
 #include "launch/steps/left_files.hpp"
@@ -22,13 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using Outcome = Visit::Outcome;
-
-std::string variable(const char* name) {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : "";
-}
-
-void say(const std::string& text) { fmt::print(stderr, "{}", as_message(text)); }
 
 void add(std::vector<std::string>& names, const std::string& name) {
   if (!name.empty() && std::ranges::count(names, name) == 0) names.push_back(name);

@@ -63,7 +63,7 @@ std::string describe_hand_over(const fs::path& runtime, const RuntimeLabel& labe
 std::string execute(const fs::path& runtime, const RuntimeLabel& label,
                     const std::vector<std::string>& words) {
   std::error_code ignored;
-  fmt::print(stderr, "{}", as_message(describe_hand_over(fs::canonical(runtime, ignored), label)));
+  say(describe_hand_over(fs::canonical(runtime, ignored), label));
   refill_pipes();
   std::string name = "mpiexec";
   std::vector<char*> arguments{name.data()};

@@ -189,6 +189,66 @@ def test_a_script_of_steps_leaves_what_the_plain_script_does(job, seed):
     check_script(job, seed)
 
 
+# Each has what the script does first, a step's redirection, and the ways in which that step may write.
+BY_NAME = ["echo {n} >>table", "sort -ro table table", "sed -i s/^/{n}:/ table", ": >table"]
+HOLDINGS = {
+    "a lock": ("exec 200>>table; flock 200", "", BY_NAME),
+    "a lock on an emptied file": (": >table; exec 9>>table; flock 9", "", BY_NAME),
+    "a lock of its own": ("touch table", "200>../lock.$$", BY_NAME),
+    "an output": ("exec 3>table; echo head >&3", "", ["echo {n} >&3", "echo {n} >&3; sort -ro table table", "sed -i s/^/{n}:/ table"]),
+    "an output to append to": ("exec 3>>table", "", ["echo {n} >&3", "echo {n} >&3; sort -ro table table", "sed -i s/^/{n}:/ table"]),
+    "an output to update": ("exec 3<>table", "", ["echo {n} >&3"]),
+    "an input": ("seq 9 >list; exec 3<list", "", ["read line <&3; echo {n} $line >>table"]),
+    "a header": ("echo head >table", "3>>table", ["echo {n} >&3", "echo {n} >&3; sed -i s/^/{n}:/ table"]),
+    "a first step's output": ("step first 'echo raw >&3' 3>table", "", BY_NAME),
+    "a first step's log": ("step first 'echo raw' >table 2>&1", "", BY_NAME),
+    "an edited output": ("", ">table", ["echo {n}; until grep -q {n} table; do sleep 0.02; done; sed -i s/^/x/ table"]),
+}
+
+
+def draw_holding_script(rng, kind):
+    opening, redirection, actions = HOLDINGS[kind]
+    lines = [opening]
+    for number in range(3):
+        action = rng.choice(actions if number else actions[:1])
+        line = f"step s{number} {shlex.quote(action.format(n=number))} {redirection}"
+        lines += [rng.choice([line, f"( {line} )"]), f'[ "$1" != {number} ] || exit {SAVED}']
+        if "sed" in action and opening.startswith("exec 3"):
+            break  # The descriptor leads to a removed file from now on.
+    return "\n".join(lines)
+
+
+def check_holding_script(job, kind, seed):
+    """The script is stopped between its steps, and is never refused."""
+    rng = random.Random(f"{kind} {seed}")
+    script = draw_holding_script(rng, kind)
+    print(script)
+
+    def run(name, function, stop=""):
+        (job.folder / name).mkdir(exist_ok=True)
+        shell = job.launch("env", "-C", name, "bash", "-ec", f"step() {{ {function}; }}\n{script}\nexit", "bash", stop)
+        assert job.wait_for_exit(shell) in (0, SAVED), job.stderr
+        return (job.folder / name / "table").read_text()
+
+    wanted = run("plain", 'sh -c "$2"')
+    as_step = f'{tool("mpiexec")} --step "../saved/$1" -n 1 sh -c "$2"'
+    run("steps", as_step, rng.choice("012"))
+    assert [run("steps", as_step) for _ in range(2)] == [wanted] * 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("kind", HOLDINGS)
+def test_so_does_one_that_holds_a_file_open(job, kind, seed):
+    check_holding_script(job, kind, seed)
+
+
+@pytest.mark.search
+@pytest.mark.parametrize("number", range(12))
+@pytest.mark.parametrize("kind", HOLDINGS)
+def test_and_others_of_that_kind(job, kind, number):
+    check_holding_script(job, kind, random.SystemRandom().randrange(1 << 32))
+
+
 @pytest.mark.search
 @pytest.mark.parametrize("number", range(100))
 def test_so_do_other_scripts(job, number):

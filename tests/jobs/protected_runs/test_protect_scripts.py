@@ -225,6 +225,12 @@ def test_a_script_that_the_last_release_has_stopped_goes_on(job):
     assert run(job, script, MPIEXEC) == 1 and "two had finished before one last ran" in text(job, "log")
 
 
+@pytest.mark.skipif(not (RELEASE / "0.4.0-rc").exists(), reason="scripts/build-release has not been run")
+def test_a_step_that_the_last_release_has_finished_under_a_lock_is_skipped(job):
+    script = "( flock 200; $1 --step saved/one sh -c 'echo 1 >>table' ) 200>lock"
+    assert run(job, script, RELEASE / "0.4.0-rc/bin/mpiexec") == run(job, script, MPIEXEC) == 0 and text(job, "table") == "1\n"
+
+
 # Output
 
 @pytest.mark.parametrize("form", ["{} >table", "{} | cat >table", "{} 2>&1 | cat >table", "{{ {}; }} >table 2>&1"])
@@ -284,6 +290,27 @@ def test_a_skip_fills_a_file_on_another_descriptor(job, opening):
 def test_it_fills_it_as_the_file_that_the_step_has_put_in_its_place(job):
     for _ in range(3):
         assert run(job, f"{step('solve')} bash -c 'echo 1 >&3; sed -i s/1/2/ table' 3>table") == 0 and text(job, "table") == "2\n"
+
+
+def test_a_file_that_it_has_rewritten_is_refused_if_the_script_now_begins_that_otherwise(job):
+    script = f"echo $1 >table; {step('solve')} bash -c 'echo 1 >&3; sed -i s/^/x/ table' 3>>table"
+    assert [run(job, script, header) for header in "aab"] == [0, 0, 1] and text(job, "table") == "b\n"
+    assert "/table is neither as the run in" in job.stderr
+
+
+def test_a_skip_leaves_the_users_edit_of_a_locked_table(job):
+    script = f"exec 200>>table; flock 200; {step('solve')} sh -c 'echo 1 >>table'"
+    assert run(job, script) == run(job, f"echo edited >table; {script}") == 0 and text(job, "table") == "edited\n"
+
+
+def test_a_lock_is_no_output(job):
+    script = f"( flock 9; echo $$ >&9; {step('a')} sh -c ': >lock' ) 9>lock && ( flock 9; {step('b')} true ) 9>lock.$$"
+    assert run(job, script) == run(job, script) == 0
+
+
+def test_nor_is_the_scripts_log_that_of_a_step_which_prints_elsewhere(job):
+    script = f"exec >log 2>&1; b() {{ {step('b')} sh -c 'echo note >>log'; }}; echo $$; {step('a')} echo 1 && b >table 2>&1"
+    assert run(job, script) == run(job, script) == 0
 
 
 def test_a_skip_leaves_a_file_that_the_step_has_updated_in_place(job):
@@ -418,6 +445,13 @@ def test_but_one_that_it_has_removed_since_its_checkpoint_is_there_for_it(job, g
     (job.folder / "gates/end").touch()
     is_right = run(job, script) == 0 and text(job, "work/result") == "1\n" and not (job.folder / "tmp/t").exists()
     assert is_right or (not goes_on and "somebody else has changed" in job.stderr and text(job, "tmp/t") == "1\n")
+
+
+def test_a_temporary_folder_that_a_step_has_renamed_comes_back_with_its_files(job):
+    make, move = "'mkdir -p $TMPDIR/new/d; echo 1 >$TMPDIR/new/d/f'", "'mv $TMPDIR/new $TMPDIR/ready'"
+    script = f"set -e; rm -rf tmp; mkdir -p tmp work; export TMPDIR=$PWD/tmp; cd work; {step('a')} sh -c {make}; {step('b')} sh -c {move}"
+    for _ in range(2):
+        assert run(job, script) == 0 and text(job, "tmp/ready/d/f") == "1\n" and not (job.folder / "tmp/new").exists()
 
 
 def test_a_temporary_folder_that_a_step_has_removed_stays_away_on_every_host(new_site, job):

@@ -103,6 +103,9 @@ void OwnedPaths::before_rename(const change::Rename& rename, NodeId node) {
       check_use(entry->first, node, true);
       moved.push_back(to + entry->first.substr(from.size()));
     }
+    for (auto path = left_by_steps_.lower_bound(folder);
+         path != left_by_steps_.end() && path->starts_with(folder); ++path)
+      moved.push_back(to + path->substr(from.size()));
   };
   add_moved(rename.path, rename.to);
   if (rename.exchanges) add_moved(rename.to, rename.path);
