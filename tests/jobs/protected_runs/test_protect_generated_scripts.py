@@ -43,8 +43,10 @@ class Step:
     def line(self, is_plain):
         gate = f"0:touch ../gates/at.{self.name}"
         stream = ">&3" if "3>" in self.form else ""
+        # Two pipes have no order, so where they are merged, a line is printed only once the last has been taken out.
+        taken = "; bash -c 'while read -t 0 </dev/fd/1 || read -t 0 </dev/fd/2; do sleep 0.01; done'" if "2>&1" in self.form else ""
         words = [
-            f"0:echo {self.name} one {stream}; echo {self.name} note >&2", f"{gate}a", f"@../gates/{self.name}a",
+            f"0:echo {self.name} one {stream}{taken}; echo {self.name} note >&2{taken}", f"{gate}a", f"@../gates/{self.name}a",
             "1:" + CHANGES[self.change].format(**vars(self)), f"0:echo {self.name} two {stream}", f"{gate}b", f"@../gates/{self.name}b",
             f"0:printf {self.name}-end {stream}"]
         command = f"{self.mpiexec(self.name, is_plain)} -n 2 {self.layout} {program('file_steps')} {shlex.join(words)}"
