@@ -59,13 +59,13 @@ def test_a_host_spends_nothing_on_other_hosts_outputs_at_a_resume(new_job):
     def peak_kib(nodes):
         first, second = new_job(), new_job()
         second.folder = first.folder
-        steps = *(make_files(rank, 1000 if rank else 1) for rank in range(nodes)), "@a", "@b"
+        steps = *(make_files(rank, 3000 if rank else 1) for rank in range(nodes)), "@a", "@b"
         stop_at(first.start(STEPS, *steps, ranks=nodes, nodes=nodes, flags=ON_DISK), "a")
         (first.folder / "events.jsonl").unlink()
         second.start(STEPS, *steps, ranks=nodes, nodes=nodes, flags=ON_DISK).wait_for_output("^at b")
         return field_of(tracer_of(second, 0), "status", "VmHWM")
 
-    assert peak_kib(5) < peak_kib(2) + 3000  # That is 1 KiB for each further output.
+    assert peak_kib(5) < peak_kib(2) + 3000  # That is a third of a KiB for each further output.
 
 
 def test_an_output_with_a_new_ctime_is_read_by_one_host_at_one_resume(next_run):
