@@ -159,7 +159,7 @@ def count_named(job, fate):
     return sum(map(int, re.findall(rf"outputs of this run that have {fate} \((\d+)\)", job.stderr)))
 
 
-@pytest.mark.parametrize("seed", [*range(8), *(pytest.param(seed, marks=pytest.mark.search) for seed in range(8, 48))])
+@pytest.mark.parametrize("seed", [*range(10, 18), *(pytest.param(seed, marks=pytest.mark.search) for seed in (*range(10), *range(18, 48)))])
 def test_a_resume_doubts_exactly_the_outputs_that_somebody_else_has_changed(next_run, seed):
     dice = random.Random(seed)
     folders = {f"d{rank}": {f"x.aaaa{letter}" for letter in "abc"} for rank in range(4)}

@@ -136,21 +136,36 @@ void drop_outdated(std::vector<OutputState>& own, std::vector<OutputState>& othe
     return known->second;
   };
   std::map<std::string, std::uint64_t> newest;
-  std::map<std::pair<std::string, std::uint64_t>, std::pair<std::uint64_t, std::string>>
-      newest_by_inode;
+  std::map<std::pair<std::string, std::uint64_t>, const OutputState*> newest_by_inode;
   for (const auto* states : {&own, &others}) {
     for (const OutputState& state : *states) {
       if (!is_on_our_disk(state)) continue;
       newest[state.path] = std::max(newest[state.path], state.version);
-      auto& of_inode = newest_by_inode[{state.journal, state.inode}];
-      of_inode = std::max(of_inode, {state.version, state.path});
+      const OutputState*& of_inode = newest_by_inode[{state.journal, state.inode}];
+      if (of_inode == nullptr ||
+          std::tie(state.version, state.path) > std::tie(of_inode->version, of_inode->path))
+        of_inode = &state;
+    }
+  }
+  // If the name by which the file was last written has gone, its other names inherit that state.
+  std::set<std::pair<std::string, std::uint64_t>> with_newer_twin;  // Paths and versions.
+  for (auto* states : {&own, &others}) {
+    for (OutputState& state : *states) {
+      if (state.use == Use::removed || !is_on_our_disk(state)) continue;
+      const OutputState& twin = *newest_by_inode.at({state.journal, state.inode});
+      if (twin.version == state.version || twin.path == state.path) continue;
+      if (are_one_file(twin.path, state.path)) {
+        with_newer_twin.emplace(state.path, state.version);
+      } else if (!status_of(twin.path) &&
+                 status_of(state.path).value_or(Status()).id.inode == state.inode) {
+        state.stamp = twin.stamp;
+        state.checksums = BlockChecksums::merge({&state.checksums, &twin.checksums});
+      }
     }
   }
   const auto is_outdated = [&](const OutputState& state) {
-    if (state.use == Use::removed) return true;
-    const auto& [version, name] = newest_by_inode[{state.journal, state.inode}];
-    if (version > state.version && name != state.path && is_on_our_disk(state) &&
-        are_one_file(name, state.path))
+    if (state.use == Use::removed ||
+        (is_on_our_disk(state) && with_newer_twin.contains({state.path, state.version})))
       return true;
     for (std::string path = state.path; path.size() > 1 && is_on_our_disk(state);
          path = parent_of(path)) {
