@@ -8,7 +8,8 @@
 
 **Fix.** The sweep at 512 bursts reads the descriptors and mappings of the node's processes, and ends the bursts of the files that none has.
 A `fork` or an `mremap` could hide a mapping from that look. Its old bytes are saved by then, and the cut, at which all are parked, looks for such files again.
-Such a file loses its `inotify` watch, so it is saved whole if the job comes back to it and finds it changed. The first fix lacked that, and a tester lost an edit by it (`test_an_edit_between_two_mappings_is_kept`).
+Such a file keeps its `inotify` watch. If that has shown a write, the file is saved whole when the job comes back to it. The first fix dropped the watch, and lost an edit (`test_an_edit_between_two_mappings_is_kept`).
+The second went by the file's time, and took another node's stores for edits (`test_another_nodes_stores_are_no_edit`).
 
 **Cost.** One reading of `/proc` for each 500 mapped files, or more if many stay mapped.
 

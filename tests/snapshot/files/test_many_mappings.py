@@ -9,7 +9,7 @@ from nodes import Cluster, preloading
 MAP = """libc.mmap.restype = ctypes.c_void_p
 def map_file(name):
     file = os.open(name, os.O_RDWR | os.O_CREAT)
-    os.ftruncate(file, 4)
+    if os.fstat(file).st_size == 0: os.ftruncate(file, 4)
     address = libc.mmap(None, 4, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
     os.close(file)
     return ctypes.c_void_p(address)"""
@@ -52,6 +52,17 @@ def test_an_edit_between_two_mappings_is_kept(new_cluster, folder, is_edited):
     worker("ctypes.memset(map_file('tile3'), 0, 4)")
     cluster.roll_back(0)
     assert cluster.end_run() == ({folder / "tile3": b"edit"} if is_edited else {})
+
+
+def test_another_nodes_stores_are_no_edit(new_cluster):
+    cluster = new_cluster(2)
+    workers = [node.worker() for node in cluster.nodes]
+    for worker in workers:
+        worker(MAP)
+    for turn, value in enumerate([1, 2, 0]):  # An undo loses nothing with zeros.
+        workers[turn % 2](f"for index in range(600): view = map_file(f'tile{{index}}'); ctypes.memset(view, {value}, 4); libc.munmap(view, 4)")
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}
 
 
 def test_lasting_mappings_leave_descriptors_for_other_files(new_node, folder):

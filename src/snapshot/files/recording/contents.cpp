@@ -271,7 +271,8 @@ void Contents::before_mapping(const change::Map& map) {
 // that look, but not from the one at the cut, when all processes are parked.
 void Contents::forget_ended_mappings() {
   const auto may_end = [this](FileId id) {
-    return files_.at(id).is_mapped && !files_.at(id).was_mapped_earlier;
+    const File& file = files_.at(id);
+    return file.is_mapped && !file.was_mapped_earlier && file.hashes.is_idle();
   };
   if (std::ranges::none_of(bursting_, may_end)) return;
   const std::set<std::uint64_t> in_use = removed_.inodes_in_use();
@@ -296,7 +297,8 @@ void Contents::save_edits_of_mapped() {
     if ((events & IN_CLOSE_WRITE) != 0) needed_.note_if_closed(id);
     if ((events & IN_MODIFY) == 0) continue;
     File& file = files_.at(id);
-    if (!file.hashes.is_idle()) continue;  // The write is this node's own.
+    file.has_unsaved_edit = !file.is_mapped && file.was_unmapped;
+    if (!file.is_mapped || !file.hashes.is_idle()) continue;  // A write under way is this node's.
     const std::uint64_t size = cached_status_of(file.handle.get()).value_or(Status()).stamp.size;
     if (++file.edit_count > std::max(copies_min, bytes_max / std::max(size, small_file_size_max)))
       continue;
@@ -554,12 +556,6 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
     state.is_new = false;
     state.hashes.edits().on_changed(status.stamp.size, state.saved);
   }
-  // No hash can show an edit of a file that has been mapped, and nothing has watched it since.
-  const bool may_be_edited =
-      state.was_unmapped &&
-      (target->journal->is_networked()
-           ? status.stamp != state.flushed
-           : status.stamp != state.left.stamp || (cause != Cause::naming && found != state.left));
   if (cause != Cause::creation && cause != Cause::naming && !state.is_new && !target->is_removed) {
     needed_.hold(target->path, 0);
     needed_.before_write(id, file);
@@ -574,7 +570,11 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
   state.last_write = Clock::now();
   state.hashes.on_burst(status);
   bursting_.insert(id);
-  if (may_be_edited) save(id, {0, found.stamp.size}, Occasion::others_write);
+  // No hash can show an edit of a file that has been mapped, so it needs its watch as before.
+  state.is_mapped = state.was_unmapped;
+  if (std::exchange(state.has_unsaved_edit, false))
+    save(id, {0, found.stamp.size}, Occasion::others_write);
+  if (state.is_mapped) save_edits_of_mapped();
   return &state;
 }
 
@@ -668,7 +668,7 @@ void Contents::flush(File& file) {
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
   bursting_.erase(id);
-  edit_watch_.remove(id, IN_MODIFY);
+  if (!file.was_unmapped) edit_watch_.remove(id, IN_MODIFY);
   if (file.has_written) file.hashes.before_burst_end(file.held(), file.left.stamp.size);
   flush(file);
   const Descriptor handle = std::move(file.handle);
@@ -738,6 +738,7 @@ std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
     mapped.emplace(id.inode, Mapped{std::move(handle)});
   probe_servers();
   grants_.end_version();
+  for (const FileId id : files_ | std::views::keys) edit_watch_.remove(id, IN_MODIFY);
   files_.clear();
   lasting_count_ = 0;
   has_met_moved_file_ = false;

@@ -133,7 +133,8 @@ class Contents {
     bool is_new = false;
     bool is_preserved = false;  // Then `first_size` and `saved` tell only of the changes since.
     bool is_checksummed = false;
-    bool was_unmapped = false;  // A sweep has found that its mappings have ended.
+    bool was_unmapped = false;      // A sweep has found no mapping of it. It is still watched.
+    bool has_unsaved_edit = false;  // That watch has shown a write between two bursts.
     std::optional<std::pair<pid_t, int>> grantee;  // The process and descriptor of the last grant.
     bool is_shared = false;  // It has had several writers at once, or grants to several.
     Extents saved;
