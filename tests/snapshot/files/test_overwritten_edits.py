@@ -63,6 +63,14 @@ def test_nothing_is_kept_if_a_write_repeats_the_start_of_an_earlier_one(cluster,
     assert cluster.end_run() == {}
 
 
+def test_nor_if_a_later_write_puts_the_same_zeros_back(new_cluster):
+    cluster = new_cluster(2)
+    for turn, (text, offset) in enumerate([(b"ab\0\0ef", 0), (b"cd", 2), (b"\0\0", 2)]):
+        cluster[turn % 2].worker()(f"os.pwrite(os.open('state', os.O_RDWR | os.O_CREAT), {text}, {offset})")
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}
+
+
 def test_an_edit_is_kept_though_the_job_has_written_the_same_bytes_back(cluster, folder):
     cluster[0].shell("printf dt=10 >state")
     (cluster.disk / "state").write_text("dt=25")

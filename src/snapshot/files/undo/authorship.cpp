@@ -381,6 +381,12 @@ void Authorship::find_overwritten(const File& file, const std::function<Descript
     Extents unproven = find_unproven(writes);
     const bool is_searched = unproven.empty() || index.widen(writes, blocks, may_precede);
     if (!unproven.empty() && is_searched) unproven = find_unproven(writes);
+    // A later write may match by chance, as zeros do, and what it displaces then spoils older ones.
+    const auto is_later = [save = step](const Written* each) {
+      return each->time_ns > save->saved_ns;
+    };
+    if (!unproven.empty() && std::erase_if(writes, is_later) > 0)
+      unproven = common_to(unproven, find_unproven(writes));
     if (!judges_all || !is_searched) unproven = common_to(unproven, overwritten);
     if (!unproven.empty()) keep(copy.get(), unproven);
   }
