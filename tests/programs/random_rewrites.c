@@ -31,7 +31,7 @@ typedef struct {
 
 static File own, shared;
 static Tally of_own, of_new_parts, of_others;
-static int rank, rank_count, access_mode;
+static int rank, rank_count, spans_nodes, access_mode;
 static unsigned own_dice, common_dice, noise;
 
 static void require(int is_true, const char* what) {
@@ -117,6 +117,12 @@ static void write_own(void) {
   }
 }
 
+// A block that the tracer saves while another rank writes it may be torn, and is then kept. So the
+// ranks take turns, highest first, unless they are of one node and write only new bytes.
+static void pass_turns(int count, int is_new) {
+  while ((spans_nodes || !is_new) && count-- > 0) MPI_Barrier(MPI_COMM_WORLD);
+}
+
 // The parts do not overlap, and each belongs to a random rank.
 static void write_shared(void) {
   const int is_new = draw(&common_dice, 4) > 0;
@@ -129,10 +135,12 @@ static void write_shared(void) {
     fill(&shared, offset, parts[part][1], ++noise);
     offset += parts[part][1] + (draw(&common_dice, 8) == 0 ? 100 : 0);
   }
+  pass_turns(rank_count - 1 - rank, is_new);
   for (int part = 7; part >= 0; --part) {
     if (parts[part][2] == rank)
       put(&shared, parts[part][0], parts[part][1], is_new ? &of_new_parts : &of_others);
   }
+  pass_turns(rank, is_new);
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
@@ -140,8 +148,10 @@ static void write_shared(void) {
 static void write_regions(void) {
   const long start = shared.size, piece_size = 1000, region_size = 40 * piece_size;
   fill(&shared, start, rank_count * region_size, ++noise);
+  pass_turns(rank_count - 1 - rank, 1);
   for (long done = 0; done < region_size; done += piece_size)
     put(&shared, start + rank * region_size + done, piece_size, &of_new_parts);
+  pass_turns(rank, 1);
   MPI_Barrier(MPI_COMM_WORLD);
 }
 
@@ -159,6 +169,11 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
+  MPI_Comm node;
+  int node_size = 0;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Comm_size(node, &node_size);
+  spans_nodes = node_size < rank_count;
   common_dice = atoi(argv[1]);
   own_dice = common_dice * 1000 + rank;
   access_mode = strcmp(argv[2], "rw") == 0 ? O_RDWR : O_WRONLY;

@@ -68,7 +68,7 @@ def test_another_nodes_stores_are_no_edit(new_cluster):
 def test_lasting_mappings_leave_descriptors_for_other_files(new_node, folder):
     node = new_node(folder, 0, enter=["prlimit", "--nofile=1024"])
     worker = node.worker()
-    worker(f"{MAP}\nfor index in range(700): map_file(f'tile{{index}}')")
+    worker(f"{MAP}\nfor index in range(940): map_file(f'tile{{index}}')")
     worker("for index in range(1000): os.close(os.open(f'result{index}', os.O_WRONLY | os.O_CREAT))")
     assert not node.refusals and len(list(folder.glob("result*"))) == 1000
 

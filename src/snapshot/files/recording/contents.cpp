@@ -24,6 +24,7 @@ constexpr unsigned interruptions_max = 16;
 constexpr std::uint64_t bulk_size_min = 64 << 10;  // No line of a log is so long.
 // Each burst holds a descriptor or two. Only those that cannot end go beyond this number.
 constexpr std::size_t bursts_max = 512;
+constexpr long descriptors_spare = 64;
 
 }  // namespace
 
@@ -500,8 +501,9 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id, Ca
 }
 
 Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause cause) {
-  // A sweep that frees little is not repeated until there are an eighth more bursts.
-  if (bursting_.size() >= std::max(bursts_max, lasting_count_ + lasting_count_ / 8)) {
+  // A sweep that frees little is repeated once there are an eighth more bursts, or no descriptors.
+  if (bursting_.size() >= std::max(bursts_max, lasting_count_ + lasting_count_ / 8) ||
+      (bursting_.size() >= bursts_max && is_short_of_descriptors_)) {
     forget_ended_mappings();
     for (const FileId each : std::set(bursting_)) end_burst_if_idle(each);
     lasting_count_ = bursting_.size();
@@ -564,6 +566,8 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id, Cause
   state.path = target->path;
   follow(state, *target);
   state.opened = std::move(*opened);
+  // The kernel gives out the lowest number that is free.
+  is_short_of_descriptors_ = state.handle.get() + descriptors_spare > ::sysconf(_SC_OPEN_MAX);
   state.descriptors = {file};
   state.left = found;
   state.has_written = false;

@@ -201,6 +201,7 @@ class Contents {
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
   std::size_t lasting_count_ = 0;  // Of the bursts that the last sweep could not end.
+  bool is_short_of_descriptors_ = false;
   UnrecordedWrites unrecorded_;
   // With `hides_refused_writes`: the journals whose files have been flushed, each with one of
   // those.
