@@ -177,6 +177,20 @@ def test_a_frozen_nodes_lock_does_not_outlast_the_rollback(new_cluster, folder, 
     assert tree(folder, times=True) == before
 
 
+def test_the_copy_of_its_file_has_the_space_that_was_reserved(new_cluster, folder):
+    with open(folder / "data", "w") as file:
+        os.posix_fallocate(file.fileno(), 0, 64 << 20)
+    before = (folder / "data").stat()
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    frozen.worker()("file = open('data', 'r+'); fcntl.flock(file, fcntl.LOCK_EX)")
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(0)
+    after = (folder / "data").stat()
+    assert after.st_ino != before.st_ino and after.st_blocks * 512 >= 64 << 20
+
+
 @pytest.mark.parametrize("lock", ["flock", "lockf"])
 @pytest.mark.parametrize("cuts_since", [0, 2])
 def test_a_frozen_nodes_shared_lock_does_not_outlast_the_rollback(new_cluster, folder, lock, cuts_since):

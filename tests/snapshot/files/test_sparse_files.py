@@ -59,7 +59,7 @@ def test_holes_are_neither_read_nor_copied(new_node, folder, sizing, history):
     if history == "lost writer":
         with open(folder / "restart", "rb") as restored:
             assert restored.read(4) == b"old\0" and restored.seek(0, os.SEEK_END) == size // 2
-        assert (folder / "restart").stat().st_blocks < 4096
+        assert ((folder / "restart").stat().st_blocks < 4096) == (sizing != "by posix_fallocate")  # Reserved space stays so.
     elif history == "begun":
         assert (folder / "restart").read_bytes() == b"old"
     else:

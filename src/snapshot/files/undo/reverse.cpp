@@ -68,6 +68,11 @@ void restore_set_id_bits(int file, const Attributes& old) {
   if (now == old) ::fchmod(file, old.mode & permission_bits);
 }
 
+bool is_sparse(int file) {
+  struct stat status {};
+  return ::fstat(file, &status) == 0 && status.st_blocks * S_BLKSIZE < status.st_size;
+}
+
 // Where the space ends that `fallocate` has reserved beyond the file's end, as far as no hole parts
 // it from `start`. Zero if there is none.
 std::uint64_t end_of_reserved_space(int file, std::uint64_t start) {
@@ -333,7 +338,10 @@ Status make_copy(int handle, const Place& place, std::uint64_t size) {
   const Status status = status_through(original.get(), place.name());
   const Descriptor copy = create_with_layout_of(original.get(), place);
   copy_flags(original.get(), copy.get());
-  copy_bytes(original.get(), copy.get(), {0, std::min(size, status.stamp.size)}, place.name());
+  size = std::min(size, status.stamp.size);
+  copy_bytes(original.get(), copy.get(), {0, size}, place.name());
+  // The copy has passed over space that `fallocate` had reserved, as over holes.
+  if (!is_sparse(original.get()) && is_sparse(copy.get())) ::fallocate(copy.get(), 0, 0, size);
   copy_extended_attributes(original.get(), copy.get());
   set_attributes(copy.get(), status.attributes, place.name());
   sync_file(copy.get(), place.name());
