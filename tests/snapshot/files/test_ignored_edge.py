@@ -160,6 +160,26 @@ def test_so_is_a_file_that_a_user_has_put_in_its_place(cluster, folder):
     assert list(cluster.end_run().values()) == [b"order"]
 
 
+@pytest.mark.parametrize("size", [700, 200_000])
+@pytest.mark.parametrize("edit, kept", [("true", []), ("printf order 1<>run/part", [b"order"])], ids=["undisturbed", "edited"])
+@pytest.mark.parametrize("change", ["echo shorter >run/part", "mv run/part box/done", "printf '%4096s' 1<>run/part"])
+def test_the_jobs_own_bytes_from_there_are_not_kept_once_it_has_overwritten_them(cluster, folder, change, edit, kept, size):
+    cluster[0].shell(f"seq {size} | head -c {size} >box/part; mv box/part run/part")
+    subprocess.run(edit, shell=True, check=True, cwd=folder)
+    cluster[0].shell(change)
+    cluster.roll_back(0)
+    assert os.listdir(folder / "run") == [] and [data[:5] for data in cluster.end_run().values()] == kept
+
+
+def test_nor_after_so_many_writes_that_their_hashes_are_folded(cluster):
+    cluster[0].shell("seq 100 >box/part; mv box/part run/part")
+    worker = cluster[0].worker()
+    worker("file = os.open('run/part', os.O_WRONLY)")
+    worker("for step in range(20000): os.pwrite(file, b'%08d' % step, 0)")
+    cluster.roll_back(0)
+    assert cluster.end_run() == {}
+
+
 def test_a_removed_file_comes_back_only_if_it_was_open_at_the_checkpoint(cluster, folder):
     worker = cluster[0].worker()
     worker("os.mkdir('box/logs'); log = open('box/logs/log', 'w'); print('one', file=log, flush=True); open('box/flag', 'w').close()")

@@ -31,6 +31,8 @@ class PossibleEdits {
   void before_change(bool is_cached, bool is_grant);
   void on_written(const Written& write) { own_.add(write); }
   void on_left(std::uint64_t size) { size_left_ = size; }
+  // The contents that a file arrives with are this node's, but a later write saves them as old.
+  void on_brought_in() { has_saved_own_ = true; }
   // Nothing can be proven of such a file, as of one that is mapped.
   void on_unseen_changes() { is_untracked_ = true; }
 

@@ -166,6 +166,7 @@ void WriteHashes::commit(Handle handle) {
 
 void WriteHashes::on_brought_in(Handle handle, const InodeState& state) {
   read_back(handle, {.file = file_, .time_ns = wall_clock_ns(), .size = state.stamp.size});
+  edits_.on_brought_in();
   handle.journal.writes().add(WritesDone{file_, is_exact_ && is_idle(), false, state});
 }
 

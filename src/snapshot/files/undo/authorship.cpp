@@ -322,8 +322,14 @@ void Authorship::find_overwritten(const File& file, const std::function<Descript
   const bool is_shown_by_time = is_alone && !file.bursts.front()->is_cached;
   bool is_exact = true;
   bool is_folded = false;
+  // The node that brings a file in, as from an ignored folder, begins by hashing all that it holds.
+  const Step& first = *file.steps.front();
+  const bool is_brought_in = !file.is_old && first.made && first.made->stamp.size > 0;
+  std::int64_t arrival_ns = INT64_MIN;
   WriteIndex index;
   for (const Logged* logged : logged_for(file)) {
+    if (is_brought_in && logged->log == first.log && !logged->writes.writes.empty())
+      arrival_ns = logged->writes.writes.front().time_ns;
     is_exact = is_exact && logged->writes.is_exact;
     is_folded = is_folded || logged->writes.lacks_overwritten;
     index.add(logged->log, logged->writes.writes);
@@ -359,7 +365,7 @@ void Authorship::find_overwritten(const File& file, const std::function<Descript
     // The job may have read an edit, and written the same bytes back.
     const auto may_precede = [&, save = step,
                               is_first = precedes_own_writes](const IndexedWrite& each) {
-      if (each.log == save->log && is_first) return false;
+      if (each.log == save->log && is_first && each.write->time_ns != arrival_ns) return false;
       return each.write->time_ns <= save->saved_ns ||
              (each.log != save->log && !is_alone && !was_changed);
     };
