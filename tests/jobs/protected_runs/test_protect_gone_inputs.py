@@ -382,6 +382,21 @@ def test_nothing_is_kept_for_names_that_the_job_has_itself_removed(run, fault):
     assert REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
 
 
+def test_nor_for_a_name_that_it_has_given_to_two_files_in_turn(next_run):
+    """The undo leaves only the first of them, in another folder. The job removes that one again before its next checkpoint."""
+    job = next_run().start(STEPS, "0:mkdir out; echo 1 > first", "@a", "0:date +%N > month; mv first out/today; rm out/today", "@b",
+                           "0:echo 2 > out/today; ls out; cat out/today", "@c", flags=ON_DISK)
+    go_on(reach_b(job), "b", to="c")
+    arrivals = job.stdout.count("at b")
+    (job.folder / "b").unlink()
+    kill_rank(job, 0)
+    job.wait_until(lambda: job.stdout.count("at b") > arrivals, "the rerun")
+    save_at(job, "b")
+    for gate in "bc":
+        (job.folder / gate).touch()
+    assert job.wait() == 0 and REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
+
+
 class ScratchKept(Exception):
     pass
 

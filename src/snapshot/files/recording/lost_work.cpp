@@ -32,6 +32,17 @@ std::string name_for_user(const ReadLog::Needed& needed) {
   return found != needed.places.end() ? *found : needed.path;
 }
 
+// What has been accepted at `place` may be another file that the job had moved to the same name.
+// Only the job's changes to that file can explain a later miss, so it becomes the one to follow.
+void follow(ReadLog::Needed& needed, const std::string& place) {
+  if (needed.read && place != needed.places.front()) {
+    if (const auto file = cached_status_of(place)) needed.read->edition.inode = file->id.inode;
+    if (const auto folder = cached_status_of(parent_of(place)))
+      needed.read->folder_inode = folder->id.inode;
+  }
+  needed.places = {place};
+}
+
 std::string describe_miss(const std::string& path) {
   return fmt::format(
       "somebody else has {} {}, which the job had seen since its checkpoint\n"
@@ -317,7 +328,7 @@ std::vector<std::string> LostWork::settle() {
     needs_.clear();
   }
   for (Need& need : needs_) {
-    if (need.finding == Finding::intact) need.places = {need.found_at};
+    if (need.finding == Finding::intact) follow(need, need.found_at);
   }
   std::erase_if(askers_, [this](NodeId node) {
     if (std::ranges::count(needs_, node, &Need::node) > 0) return false;
