@@ -175,3 +175,5 @@ def test_random_hosts_that_come_into_each_others_folders_are_undone(new_node, fo
         assert cluster.end_run() == {}, f"seed {seed}"
         for node in cluster.nodes:
             node.close()
+        # All nodes have tidied up at once. It takes many seeds to meet a race between them.
+        assert not full or tree(folder, times=True) == before, f"seed {seed}, after the job's end"

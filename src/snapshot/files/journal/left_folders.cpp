@@ -287,8 +287,11 @@ void settle_left_folders(const std::string& notes) try {
     if (note->state == Note::removed || is_private(*status) || !is_networked(note->path))
       scratch.insert(note->path);
   }
-  // Of the nodes that share the journal, one gets this far.
-  if (hidden.empty() || ::mkdir(join(notes, ".settled").c_str(), S_IRWXU) != 0) return;
+  // Of the nodes that share the journal, one gets this far. A mark would not do for that, since the
+  // others go on to remove all that the journal has.
+  const std::string taken = notes + ".taken";
+  if (hidden.empty() || ::rename(notes.c_str(), taken.c_str()) != 0) return;
+  remove_folder(taken);
   const std::set<std::string> in_use = find_others_working_folders({});
   for (const std::string& path : hidden) {
     const auto holds_it = [&](const std::string& folder) { return is_at_or_under(path, folder); };
