@@ -89,12 +89,13 @@ Fresh seeds after those fixes, none with `--racing`:
 | 28413 | After a restore, `linkat` names an `O_TMPFILE` where it should fail | No |
 | 28219 | After a power cut, 512 of the job's own bytes stay kept. The files are right | No |
 
-On d52a5ffe about one fresh seed in five left a kept folder, though its files were right. Both causes are fixed:
+On d52a5ffe about one fresh seed in five left a kept folder, though its files were right. All three causes are fixed:
 
 | Seeds | A user meets |
 |---|---|
 | 77002, 77015, 77021, 77023, and 78005 with `--racing` | [`overwritten-arrival-is-kept`](bugs/overwritten-arrival-is-kept.md) |
 | 77007 | [`reused-name-passes-for-gone-input`](bugs/reused-name-passes-for-gone-input.md) |
+| 91018 | [`hidden-folder-passes-for-gone-input`](bugs/hidden-folder-passes-for-gone-input.md) |
 
 Seed 31011 is said to have failed once, and its output was not kept. On bc7f3ddb it passed 9 runs of 9. It has a join that is cut short, so its runs differ, and a rare bug is not ruled out.
 

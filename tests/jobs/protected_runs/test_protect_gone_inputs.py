@@ -397,6 +397,25 @@ def test_nor_for_a_name_that_it_has_given_to_two_files_in_turn(next_run):
     assert job.wait() == 0 and REMOVAL not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
 
 
+def test_nor_for_a_folder_that_it_has_sought_while_a_rollback_hid_it(next_run):
+    def run():
+        return next_run().start(STEPS, "@a", "0:date +%N > month; ! cat new", "@b", "0:mkdir new", "@c", flags=ON_DISK)
+
+    job = reach_b(run())
+    go_on(job, "b", to="c")
+    arrivals = job.stdout.count("at b")
+    shell(job, "rm a b")
+    kill_rank(job, 0)
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+    save_at(job, "a")
+    shell(job, "touch a")
+    job.wait_until(lambda: job.stdout.count("at b") > arrivals, "the rerun")
+    kill_all(job)
+    shell(job, "touch b c")
+    job = run()
+    assert job.wait() == 0 and "somebody else" not in job.stderr and not list(job.folder.glob("tocsin-kept-*"))
+
+
 class ScratchKept(Exception):
     pass
 

@@ -345,6 +345,7 @@ bool Inputs::log_opened(const Input& input, NodeId node) {
 bool Inputs::note_seen(const std::string& path, const Status& found, NodeId node) {
   const std::int64_t since_ns = found.born_ns != 0 ? found.born_ns : found.stamp.modified_ns;
   if (is_before_version(since_ns, path) == false) return false;
+  if (found.is_folder() && left_folders().is_hidden(path)) return false;  // The job gets ENOENT.
   log_.note_seen(node, version_, path);
   return true;
 }
