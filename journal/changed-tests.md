@@ -975,3 +975,12 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifths�
 | `test_a_run_that_finishes_without_its_batch_host_is_requeued_even_with_no_variables` | The host is lost only after a checkpoint that follows the first step. **It had failed once** under load, when the run went back to before that step and rightly ended with none | Yes |
 | `test_nor_is_one_that_takes_the_jobs_standard_output_or_error`, `test_a_job_that_only_the_launcher_cannot_reach_is_not_started_twice`, `test_a_fifth_of_the_host_list…`, `test_memory_may_run_short_at_any_moment…`, `test_each_image_is_written_once…`, `test_a_step_whose_output_is_not_all_there…`, and three waits for "waited 10 s" | Each has the remedy that [the review](checks/review-of-changed-tests.md#weaker-than-before) names, or the least of them. The step's test has only the refusal for `>>log` | Stricter |
 | `test_a_notice_that_closes_the_login_loses_no_output` | Its checkpoints are asked for. **It had failed three times** under load. By our reading, one came between the login's end and the notice, and the run rightly reported a gap | All four cases still fail at 2543c105 |
+| `test_nor_does_one_that_comes_while_a_checkpoint_waits_for_the_output` | A second reader found that the row above had left out this order. It is now an expected failure | With this, yes |
+| `test_two_processes_that_listen_at_one_path_are_restored_or_not_saved` | It took either outcome. `test_nor_is_one_whose_path_another_process_has_taken` asserts the refusal and its reason | Stricter |
+| The tests of a nameless `3<list` and of `sed -i`, and the long search of inherited descriptors | They have lost their excuses, and gained a second rollback | Stricter |
+| `requeue-on-other-hosts-runs-finished-run-again` | It is now `requeue-on-other-hosts-refuses-finished-run`, and fails for the refusal as for a doubled table | Yes |
+| `test_a_script_of_steps_leaves_what_the_plain_script_does` | It forces the order of a step's output and errors in one file. **It had failed once** under load, when the plain script had them the other way round | Yes |
+| `test_pages_return_to_their_numa_nodes` | Its first part holds ones, since a part of zeros is not loaded. It also runs with huge pages on request | Stricter |
+| `test_frequent_calls_do_not_stop_for_the_tracer_after_rollbacks` | It counts `fstat` too | Stricter |
+| `test_a_repair_that_fails_halfway_ends_its_replacements`, `test_spare_ids_go_back_with_their_parent` | They use up 2,048 more ids for each rank, since a node has that many more | Yes |
+| `tests/fuzz/manifests.cpp` | It gives the outputs' states as pages, and damages those too | Yes |

@@ -43,10 +43,6 @@ With one copy the ranks pause until the checkpoint is confirmed, so each checkpo
 - With no restore, half of a checkpoint is the parity (0.87 s), and a fifth the copy that follows the confirmation.
 - A rollback is the nearest to its floor. Half of a kill is the loading of the images.
 
-## An old job on separate machines
-
-**The question.** Do that job's start, checkpoint, rollback and resume stay flat from 30 x 128 to 300 x 128 ranks? On one machine the nodes share their cores, so everything grows with them, and 38,400 ranks do not fit.
-
 ### After the first changes: 71d9c420
 
 The run of 8 nodes again, once, on the same busy machine. This time `/tmp` held 28,000 files of another program's, which each node surveyed at the start and at each checkpoint. So those rows and the tracers' memory are worse than they would have been.
@@ -63,6 +59,54 @@ The run of 8 nodes again, once, on the same busy machine. This time `/tmp` held 
 | The resume | 17 | 10 | 2.91 | 92 | 31 | 31 | 19 | 35 |
 
 The row of one output now leaves out those that a checkpoint has held up, which the first column did not.
+
+## An old job on separate machines: 7a6aae75
+
+**The question.** Do that job's start, checkpoint, rollback and resume stay flat from 30 x 128 to 300 x 128 ranks? On one machine the nodes share their cores, so everything grows with them, and 38,400 ranks do not fit.
+
+`bench/machines.py --outputs 360 --mib 4`, with 128 ranks on each of 30 and of 300 virtual machines and one spare. The larger job had 14 million outputs. Each ran once, and every machine's files and all sums were the same as without protection.
+A machine has 4 cores and 16 GiB, and a disk and folder of its own. So **no file server took part, and no node was lost**: a host that shares no folder takes its outputs with it. 2543c105 did not run, since its resume needs 5 KiB on each host for every output.
+A checkpoint's floor is a copy, and a send at 77 MB/s. That is the rate of these machines' tunnels in the run below, and was not timed again. The busiest phase here sent 126.
+
+| | Machines | Took, s | Floor | Ratio | Half done | 90% | The last | Busy, % | Of that, agents | Tracers | Idle | Largest agent, MiB | Tracer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The start | 30 | 4.2 | 1.4 | 2.9 | 0.73 | 0.83 | 1.1 | 32 | 1 | 5 | 63 | 6 | 5 |
+| | 300 | 6.7 | 1.7 | 3.9 | 0.87 | 0.94 | 1.9 | 22 | 1 | 3 | 75 | 7 | 6 |
+| The first 360 outputs | 30 | 115 | 2.2 | 51.8 | 31 | 77 | 115 | 11 | 0 | 6 | 84 | 6 | 151 |
+| | 300 | 138 | 8.4 | 16.5 | 32 | 39 | 138 | 10 | 0 | 5 | 88 | 7 | 152 |
+| An output | 30 | 0.38 | 0.02 | 22.3 | 0.13 | 0.20 | 0.38 | 18 | 1 | 6 | 76 | 71 | 46 |
+| | 300 | 0.51 | 0.10 | 5.0 | 0.13 | 0.18 | 0.51 | 13 | 0 | 4 | 83 | 72 | 65 |
+| The first checkpoint | 30 | 18.2 | 6.1 | 3.0 | 13.4 | 14.8 | 14.8 | 22 | 5 | 6 | 76 | 51 | 174 |
+| | 300 | 33 | 6.2 | 5.2 | 16.7 | 21 | 28 | 13 | 3 | 3 | 86 | 62 | 175 |
+| A checkpoint before any restore | 30 | 7.3 | 6.1 | 1.2 | 5.7 | 6.5 | 7.1 | 26 | 6 | 4 | 69 | 75 | 163 |
+| | 300 | 14.8 | 6.2 | 2.4 | 7.1 | 9.1 | 13.4 | 14 | 4 | 2 | 83 | 81 | 180 |
+| A checkpoint after one | 30 | 7.2 | 6.1 | 1.2 | 5.0 | 5.5 | 6.9 | 26 | 7 | 3 | 70 | 83 | 65 |
+| | 300 | 17.3 | 6.2 | 2.8 | 6.9 | 9.8 | 15.7 | 13 | 4 | 1 | 84 | 88 | 67 |
+| A rank's first kill | 30 | 9.7 | 1.4 | 7.0 | 7.6 | 8.2 | 9.7 | 17 | 1 | 9 | 82 | 63 | 168 |
+| | 300 | 21 | 1.8 | 11.4 | 18.8 | 19.2 | 20 | 9 | 1 | 4 | 90 | 73 | 168 |
+| A rank's kill | 30 | 5.5 | 1.4 | 3.9 | 4.6 | 5.0 | 5.5 | 25 | 1 | 11 | 74 | 71 | 67 |
+| | 300 | 7.7 | 1.8 | 4.3 | 6.1 | 6.5 | 7.6 | 19 | 1 | 9 | 81 | 73 | 68 |
+| The resume | 30 | 11.8 | 1.4 | 8.4 | 9.8 | 10.7 | 11.5 | 28 | 3 | 11 | 69 | 38 | 62 |
+| | 300 | 14.8 | 1.8 | 8.2 | 12.6 | 13.2 | 14.5 | 25 | 3 | 10 | 72 | 40 | 64 |
+
+The phases of a later checkpoint and of a later kill, in seconds from the end of the phase before:
+
+| Phase | Half of 30 | The last | Half of 300 | 90% | The last | Tracers, % of four cores | Why the last of 300 was last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Parked | 0.07 | 0.11 | 0.09 | 0.12 | 0.38 | 4 | A slower machine: 66% stolen |
+| Saved | 0.99 | 1.38 | 0.98 | 1.21 | 2.15 | 15 | The same: 32% stolen |
+| Parity computed | 3.36 | 5.30 | 4.04 | 6.91 | 12.9 | 0 | The same: 61% stolen |
+| Old ranks gone | 0.10 | 0.25 | 0.18 | 0.20 | 0.49 | 3 | The same: 58% stolen |
+| Restorers started | 0.90 | 1.30 | 0.98 | 1.20 | 2.42 | 10 | Not known. Its cores were no busier than the others' |
+| Files undone | 0.97 | 1.37 | 0.88 | 1.07 | 1.59 | 19 | Its tracer had a whole core's work |
+| Restored | 1.66 | 2.59 | 1.61 | 1.96 | 3.13 | 18 | A slower machine: 24% stolen |
+
+- **The median machine is flat, and so is every host's memory. The job is not.** With ten times the machines a resume takes 1.3 times as long, a kill 1.4 times, the start 1.6 and a checkpoint 2.4. Each barrier waits for the slowest, and of 300 the slowest has lost over half of its cores to other tenants.
+- **A node's one tracer is the limit of a rollback and of a save.** It is busy for three quarters of a core while the other cores idle. At the target each rank has a core, and those 3 to 4 s would remain.
+- **Files are made at 0.7 ms each on the median machine**, and at 3 ms on the slowest, with the cores 88% idle: each turn waits for the tracer and for a sync.
+- The tracer's 170 MiB are for 46,000 files that were made between two checkpoints. A resumed job needs 65.
+- A job's first kill has a long tail in starting the restorers, of 4 s and of 15. It was not taken apart.
+- The median agent sent 0.35 MB of control traffic in the smaller resumed job, and 2.6 MB in the larger, which lasted twice as long. [Some of that still grows](growth-with-the-job.md#what-still-grows).
 
 ## A young job on 300 machines
 
