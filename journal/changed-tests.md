@@ -984,3 +984,6 @@ The twenty cgroups that 99819464 took out of `test_a_job_that_fills_two_fifthsâ€
 | `test_frequent_calls_do_not_stop_for_the_tracer_after_rollbacks` | It counts `fstat` too | Stricter |
 | `test_a_repair_that_fails_halfway_ends_its_replacements`, `test_spare_ids_go_back_with_their_parent` | They use up 2,048 more ids for each rank, since a node has that many more | Yes |
 | `tests/fuzz/manifests.cpp` | It gives the outputs' states as pages, and damages those too | Yes |
+| `StalledOpens` | It stalls only this test's processes. **`test_a_replacement_waits_for_its_files` had failed once**, with two stalled opens for one. We infer that the second came from another test's survey of `/tmp` | Yes |
+| `test_holes_are_neither_read_nor_copied` | It asserted that a copy loses reserved space, which was a bug. It now asserts that the space stays | Stricter |
+| `random_rewrites.c` | Ranks take turns on some writes to a shared block. **Seed 66 had once kept 11 bytes** that two nodes wrote at once | **Narrower**, and not yet checked by a second reader |

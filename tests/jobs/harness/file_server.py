@@ -9,6 +9,8 @@ import threading
 
 import pytest
 
+from . import processes
+
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -40,6 +42,11 @@ class Server(contextlib.AbstractContextManager):
         os.close(self.descriptor)
 
 
+def is_of_this_test(pid):
+    """Other tests' protected jobs survey /tmp, and so open this test's files too."""
+    return f"PYTEST_CURRENT_TEST={os.environ['PYTEST_CURRENT_TEST']}" in processes.read(pid, "environ").split("\0")
+
+
 class StalledOpens(Server):
     """Lets `allowed` opens of one file through and blocks the rest, by fanotify. SIGKILL ends such a wait.
     `reaches` tells by its pid whether a process is on a host that has this fault.
@@ -57,7 +64,7 @@ class StalledOpens(Server):
 
     def on_readable(self):
         file, pid = struct.unpack("16xii", os.read(self.descriptor, 24))
-        is_reached = self._reaches(pid)
+        is_reached = is_of_this_test(pid) and self._reaches(pid)
         if not is_reached or self._allowed > 0:
             self._allowed -= is_reached
             os.write(self.descriptor, struct.pack("iI", file, self.ALLOW))
