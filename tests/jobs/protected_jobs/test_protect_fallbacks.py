@@ -84,6 +84,19 @@ def test_it_gives_up_nothing_if_it_cannot_go_back(job, obstacle):
     assert job.wait() == 85
 
 
+def test_nor_does_it_go_back_over_an_edit_of_an_output_that_was_closed(job):
+    def shell(command):
+        return f"os.environ['TOCSIN_RANK'] == '0' and os.system('{command}')"
+
+    start(job, NOTES_SIGNAL.replace('gate(), log("one")', f"{shell('echo zero >table')}, gate(), {shell('echo one >>table')}"), *ON_DISK)
+    os.kill(pid_of(job, 1), signal.SIGUSR2)
+    open_gate(job, 1)
+    checkpoint_at(job, 2)
+    (job.folder / "table").write_text("ZERO\none\n")
+    open_gate(job, 2), open_gate(job, 3)
+    assert job.wait() == 128 + signal.SIGUSR2 and "table has been changed" in job.stderr
+
+
 @pytest.mark.parametrize("doom, flags", [(ABORT, []), ("pass", ["--hang-timeout", "2s"])], ids=["crash", "hang"])
 def test_a_job_that_has_changed_no_file_tries_each_older_checkpoint(job, doom, flags):
     start(job, MAY_FAIL.format(work="", doom=doom), *ON_DISK, *flags)

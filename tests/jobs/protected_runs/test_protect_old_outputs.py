@@ -208,3 +208,17 @@ def test_an_output_is_still_compared_after_another_node_has_renamed_its_folder(n
     stop_at(job, "b")
     (job.folder / "kept/log").write_text("eno\n")
     assert (refused := start()).wait() == 1 and "kept/log has been changed" in refused.stderr
+
+
+@pytest.mark.parametrize("first, second, third, expected", [
+    ("mkdir out; echo one > out/log", "mv out kept", "mkdir out; cat kept/log > out/log; echo two >> out/log", "out/log"),
+    ("echo one > log", "ln log link; echo two >> link", "true", "log")], ids=["renamed folder", "hard link"])
+def test_a_host_that_resumes_two_nodes_knows_what_each_did_to_the_others_outputs(next_run, first, second, third, expected):
+    def start(nodes):
+        return next_run().start(STEPS, f"0:{first}", "@a", f"1:{second}", "@b", f"0:{third}", ranks=2, nodes=nodes, flags=ON_DISK)
+
+    save_at(job := start(2), "a")
+    go_on(job, "a", to="b")
+    stop_at(job, "b")
+    assert (resumed := start(1)).wait() == 0 and not re.search("outputs of this run|somebody else", resumed.stderr)
+    assert (job.folder / expected).read_text() == "one\ntwo\n"

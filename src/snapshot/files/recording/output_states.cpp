@@ -524,11 +524,17 @@ States OutputStates::find_touched() {
   expected_.unsettled.for_each([&](const OutputState& state) {
     if (is_touched(state)) touched.push_back(state);
   });
+  for (const OutputState& state : touched) unsettle_around(state.path, state.inode);
   return touched;
 }
 
+void OutputStates::unsettle_around(std::string path, std::uint64_t inode) {
+  if (inode != 0) unsettle(key_of_inode(inode));
+  for (; path.size() > 1; path = parent_of(path)) unsettle(key_of_path(path));
+}
+
 void OutputStates::learn(const OutputState& state) {
-  unsettle(key_of_path(state.path));
+  unsettle_around(state.path, state.inode);
   expected_.learned.insert(wire::encode(state));
 }
 
@@ -605,7 +611,8 @@ void OutputStates::check_ahead(Forecast& forecast) {
   }
 }
 
-void OutputStates::check_used_since(const std::set<std::string>& read, Forecast& forecast) const {
+void OutputStates::check_used_since(const std::set<std::string>& read, Forecast& forecast) {
+  std::ignore = find_touched();  // Within one job, no inquiry has.
   const auto [states, own_count] = resolve();
   const StatesByPath by_path = index_by_path(states);
   for (const OutputState& state : states) {

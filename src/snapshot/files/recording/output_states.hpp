@@ -101,7 +101,7 @@ class OutputStates {
   void check_ahead(Forecast& forecast);
   // Likewise a closed one that `before_open` would refuse, since the lost work has `read` it or
   // has written to it. By then the undo would have given up the newer checkpoints.
-  void check_used_since(const std::set<std::string>& read, Forecast& forecast) const;
+  void check_used_since(const std::set<std::string>& read, Forecast& forecast);
   // Takes over the files of the ranks that now run here. Returns warnings.
   [[nodiscard]] std::vector<std::string> restore(std::span<const image::Renewal> renewals);
 
@@ -123,6 +123,8 @@ class OutputStates {
   // Moves the pages with that key to `known_`, `removed_` and `doubts_`.
   void unpack(OutputKey key);
   void unsettle(OutputKey key) { expected_.unsettled.add(settled_.take(key)); }
+  // The states that may outdate one of that file: of its names, and of the folders above it.
+  void unsettle_around(std::string path, std::uint64_t inode);
   [[nodiscard]] bool is_own(const OutputState& state) const;
   // The unsettled and the learned ones that still hold. The first so many are this host's own.
   [[nodiscard]] std::pair<States, std::size_t> resolve() const;
