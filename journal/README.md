@@ -133,7 +133,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [write-behind](write-behind.md) | Sparing a full node's ranks the wait for their parity |
 | [fixed-cost](fixed-cost.md) | Why a checkpoint of 512 nodes took longer for each |
 | [held-folders](held-folders.md) | Hosts that share no lock and no clock, and fewer syncs |
-| [calls-by-path](calls-by-path.md) | What the tracer does for each `open`, `mkdir` and `stat`, and failing such calls in the rank |
+| [calls-by-path](calls-by-path.md) | What the tracer does for each `open`, `mkdir` and `stat`, and why failing such calls in the rank was taken back |
 | [rewrites-and-shared-files](rewrites-and-shared-files.md) | Headers and parts of a shared file that need not stop, and what real writers spend their time on |
 | [new-files](new-files.md) | Making many small files with few stops and syncs |
 | [shared-turns](shared-turns.md) | Creating, renaming and removing files with few calls to a file server |

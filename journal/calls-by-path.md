@@ -47,7 +47,7 @@ A path is read from the rank once. A batch of stops asks once for each folder's 
 
 **A restored process** had each `open` diverted to its translator, which made it again. Only a path in `/proc` needs that, so an `open` for reading stops once, and not twice. Its `stat` no longer stops as it returns.
 
-**Calls that fail in the rank.** `mkdir`, `stat`, `lstat` and `access` are patched as `write` is. The patch probes first, and makes the real call unless the probe shows that it would fail.
+**Calls that fail in the rank: built in 2f9be49d, and [taken back](#why-the-failing-calls-stop-again).** `mkdir`, `stat`, `lstat` and `access` were patched as `write` is. The patch probes first, and makes the real call unless the probe shows that it would fail.
 
 | Question | Options | Chosen |
 |---|---|---|
@@ -63,13 +63,25 @@ It costs a look-up that succeeds up to three more system calls in the rank, and 
 
 **Plugins.** A rank that loaded plugins slowed down because it read all of `/proc/self/maps` for each. See [that bug](bugs/plugins-slow-a-protected-job.md).
 
+## Why the failing calls stop again
+
+A model, testing as a user would, broke that design in three ways within half an hour. It had shown no gain for OpenFOAM or the model, so we took it out.
+
+| What showed | Why |
+|---|---|
+| On NFS, with no fault, `mkdir("scratch/")` failed with `EEXIST` after another host had removed that folder | With a slash at the end, the probe by `link` trusts the client's cache |
+| A resume was refused for an input that the run had read | One rank's note of a miss came after another rank's find. Notes were in order only within a thread |
+| A resume passed over an input that had been added | A late note was resolved through a link that had been repointed since |
+
+The first two have small cures. The third needs the rank to resolve the path itself, which is what the stop was for.
+
 ## What stands in the way
 
 - **A new file still stops twice.** The tracer needs its inode and its descriptor, for the record and the grant. It could make the file itself and save a stop, but the creation would then be serial too: on a busy ext4 that took longer than all of the tracer's work.
 - **The tracer still makes over 50 system calls for each file.** In a profile with 128 ranks, the new file's burst took 13% of its time, `ptrace` 14%, `waitid` 11%, the lists of outputs and owners 8%, and decoding 9%.
 - **It is still one thread.** ptrace binds a tracee to one thread, and the lists and the journal have no locks. Several tracers for a node would have to lock names against each other, as hosts do. That was not built.
-- **A look-up that finds its file stops** with a folder or on NFS, and in a restored process up to twice. After a rollback that has hidden a folder or taken names from a file server, the failing calls stop again too. So a long run on NFS loses that gain at its first such rollback.
-- **Each library's `open` stops**, for about 25 system calls of the tracer's, and so do all look-ups before `MPI_Init`. Programs that call `__xstat`, as all do before glibc 2.33, get only `access` and `mkdir` patched.
+- **Each look-up stops** with a folder or on NFS, and in a restored process up to twice. So does a `mkdir` that fails.
+- **Each library's `open` stops**, for about 25 system calls of the tracer's.
 
 ## Wrong guesses
 

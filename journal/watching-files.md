@@ -67,7 +67,7 @@ Each node has a tracer, `tocsin-tracer`, that follows the ranks with ptrace, und
   A host must allow ptrace: Yama's scopes 2 and 3 do not.
 - **Time.** Most of a rank's writes to a busy file [do not stop](../docs/protected-files.md#writes-that-do-not-stop). Any other write takes 30 to 50 µs longer ([measured](watching-files.md) on a busy virtual machine).
   [Later fixes](cost-of-fixes.md) have added 10 to 50%.
-  Some other calls stop for the tracer too, such as `kill`, `dup`, `chdir`, `readlink`, an `mprotect` that allows writing, and with `--checkpoint-dir` also `stat` and `access`, unless [they fail in the rank](calls-by-path.md). MPI's own do not. On a networked file system, and with `--checkpoint-dir`, each record is also synced.
+  Some other calls stop for the tracer too, such as `kill`, `dup`, `chdir`, `readlink`, an `mprotect` that allows writing, and with `--checkpoint-dir` also `stat` and `access`. MPI's own do not. On a networked file system, and with `--checkpoint-dir`, each record is also synced.
   In a job of several nodes `fstat` stops too, once a process has opened a file in a folder that it can write, on a file server or with `--protect-ignore`.
   Each byte that is written to a file is hashed, and a rollback reads all that has been written since the checkpoint ([measured](proving-whose-bytes.md#cost)).
 - **Checksums.** With `--checkpoint-dir`, a checkpoint reads each MiB of an output that its host has changed since the last, while the ranks are parked. It reads an output whole when the job first changes it, and in a job of several hosts after a rename.

@@ -29,7 +29,6 @@
 #include "snapshot/family/relative.hpp"
 #include "snapshot/image/covered_writes.hpp"
 #include "snapshot/image/direct_calls.hpp"
-#include "snapshot/image/failing_calls.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/obstacle.hpp"
 #include "snapshot/image/open_shard.hpp"
@@ -321,7 +320,6 @@ void start_checkpoint_thread(messaging::Engine& engine) {
   image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
   if (image::can_be_saved) image::locate_frequent_calls();
   if (image::can_be_saved) image::enable_covered_writes();
-  if (image::can_be_saved) image::enable_failing_calls();
   auto [own_end, agent_end] = board::Channel::make_pair();
   engine.agent_client().send(board::OpenCheckpointChannel{}, std::array{agent_end.get()});
   agent_end.reset();

@@ -7,7 +7,6 @@
 
 #include "snapshot/image/covered_writes.hpp"
 #include "snapshot/image/devices.hpp"
-#include "snapshot/image/failing_calls.hpp"
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/interrupted_call.hpp"
@@ -254,7 +253,6 @@ MaybeObstacle park_threads() {
     if (running == 0 && read_field("/proc/self/status", "Threads:") == parked_before + 1) {
       ParkStack::reclaim(head);
       drop_write_lanes();
-      reset_failing_calls();
       return check_for_fatal_handlers();
     }
     if (running_clock::now() > deadline) return stuck_thread_obstacle(running);

@@ -15,7 +15,6 @@ enum QueryAddress : int {
   peer_query_address,
   place_query_address,
   renewal_query_address,
-  miss_query_address,
 };
 
 }  // namespace tocsin::image

@@ -1,18 +1,15 @@
 #include "snapshot/image/write_hooks.hpp"
 
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <gnu/lib-names.h>
 #include <pthread.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
 #include <utility>
 
 #include "snapshot/image/covered_writes.hpp"
-#include "snapshot/image/failing_calls.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -55,19 +52,6 @@ ssize_t hooked_writev(int descriptor, const iovec* pieces, int count) {
                 {SYS_writev, {as_argument(descriptor), as_argument(pieces), as_argument(count)}});
 }
 
-// A restored process has to translate these calls, so they are not made by `system_call`.
-template <long number>
-long hooked_mkdir_or_access(const char* path, int mode) {
-  const bool is_valid = number == SYS_mkdir || (mode & ~(R_OK | W_OK | X_OK)) == 0;
-  return is_valid && fails_without_stop(number, path) ? -1 : ::syscall(number, path, mode);
-}
-
-template <int flags>
-long hooked_stat(const char* path, void* status) {
-  if (fails_without_stop(SYS_newfstatat, path)) return -1;
-  return ::syscall(SYS_newfstatat, AT_FDCWD, path, status, flags);
-}
-
 // Overwrites the function's first five bytes with `jmp hook`.
 void patch(void* function, std::uint64_t hook) {
   constexpr std::uint64_t code_page_size = 4096;
@@ -100,11 +84,6 @@ void hook_writes() {
   patch(::dlsym(library, "write"), as_argument(hooked_write));
   patch(::dlsym(library, "pwrite64"), as_argument(hooked_pwrite));
   patch(::dlsym(library, "writev"), as_argument(hooked_writev));
-  patch(::dlsym(library, "mkdir"), as_argument(hooked_mkdir_or_access<SYS_mkdir>));
-  patch(::dlsym(library, "access"), as_argument(hooked_mkdir_or_access<SYS_access>));
-  patch(::dlsym(library, "stat"), as_argument(hooked_stat<0>));
-  patch(::dlsym(library, "lstat"), as_argument(hooked_stat<AT_SYMLINK_NOFOLLOW>));
-  ::dlerror();  // Before glibc 2.33 the last two are not in the library.
 }
 
 }  // namespace tocsin::image

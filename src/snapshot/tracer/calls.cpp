@@ -347,7 +347,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_mknodat, DECODE(make<Create>(path_at(t, 0, keep)))},
     {SYS_symlink, DECODE(make<Create>(path(t, 1, keep)))},
     {SYS_symlinkat, DECODE(make<Create>(path_at(t, 1, keep)))},
-    {SYS_link, DECODE(link(t, false)), unless_marked},
+    {SYS_link, DECODE(link(t, false))},
     {SYS_linkat, DECODE(link(t, true))},
     {SYS_bind, bind},
     {SYS_unlink, DECODE(remove(t, false, 0))},

@@ -6,12 +6,10 @@
 #include <algorithm>
 
 #include "snapshot/files/journal/journals.hpp"
-#include "snapshot/image/remote.hpp"
+#include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
-
-using image::MissQuery;
 
 // A path in a call that makes or changes something.
 struct PathOfChange {
@@ -144,33 +142,6 @@ std::vector<Lookup> decode_passes(long number, const Tracee& call) {
                        .kind = Lookup::Kind::passes,
                        .thread = call.thread(),
                        .follows = each.follows && (flags & each.keeping_flags) == 0});
-  }
-  return lookups;
-}
-
-void NotedMisses::answer(pid_t thread, std::uint64_t address, MissQuery::State state) {
-  const std::array<std::uint32_t, 2> state_and_count{static_cast<std::uint32_t>(state), 0};
-  image::write_remote(thread, address, &state_and_count, sizeof state_and_count);
-  if (state == MissQuery::State::noting) notes_[thread] = {address, 0};
-}
-
-std::vector<Lookup> NotedMisses::take(pid_t thread) {
-  std::vector<Lookup> lookups;
-  if (!notes_.contains(thread)) return lookups;
-  auto& [address, taken] = notes_[thread];
-  const auto count =
-      image::read_remote<std::uint32_t>(thread, address + offsetof(MissQuery, count));
-  while (taken < std::min(count.value_or(0), MissQuery::count_max)) {
-    auto miss = image::read_remote<MissQuery::Miss>(
-        thread, address + offsetof(MissQuery, misses) + taken++ * sizeof(MissQuery::Miss));
-    if (miss) miss->path.back() = '\0';
-    if (!miss || miss->path.front() != '/' || is_kernel_interface(miss->path.data())) continue;
-    lookups.push_back({.path = miss->path.data(),
-                       .call = miss->call,
-                       .is_from_working_folder = miss->is_from_working_folder,
-                       .thread = thread,
-                       .missed_at = Instant(std::chrono::seconds(miss->time.tv_sec) +
-                                            std::chrono::nanoseconds(miss->time.tv_nsec))});
   }
   return lookups;
 }

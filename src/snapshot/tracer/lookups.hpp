@@ -1,11 +1,8 @@
 // Decodes the calls that look up a path without changing it (image/lookup_calls.hpp).
 #pragma once
 
-#include <map>
-
 #include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/tracee.hpp"
-#include "snapshot/image/failing_calls.hpp"
 #include "snapshot/image/lookup_calls.hpp"
 
 namespace tocsin::snapshot::files {
@@ -19,17 +16,5 @@ namespace tocsin::snapshot::files {
 // Two arguments of a call of that kind: where a relative path starts, and its flags.
 [[nodiscard]] int folder_of(const image::LookupCall& kind, const Tracee& call);
 [[nodiscard]] int flags_of(const image::LookupCall& kind, const Tracee& call);
-
-// The look-ups that ranks have failed without a stop (image/failing_calls.hpp).
-class NotedMisses {
- public:
-  void answer(pid_t thread, std::uint64_t address, image::MissQuery::State state);
-  // Those that are new. Take them at each stop of the thread, which keeps its calls in order.
-  [[nodiscard]] std::vector<Lookup> take(pid_t thread);
-  void on_gone(pid_t thread) { notes_.erase(thread); }
-
- private:
-  std::map<pid_t, std::pair<std::uint64_t, std::uint32_t>> notes_;  // An address, and the taken.
-};
 
 }  // namespace tocsin::snapshot::files

@@ -24,6 +24,7 @@
 #include "snapshot/tracer/filter.hpp"
 #include "snapshot/tracer/linked_tmpfiles.hpp"
 #include "snapshot/tracer/listings.hpp"
+#include "snapshot/tracer/lookups.hpp"
 #include "snapshot/tracer/name_queries.hpp"
 #include "snapshot/tracer/stops.hpp"
 
@@ -134,8 +135,6 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
   swaps_.forget(thread);
   copying_.erase(thread);
   if (signal != call_returned) opened_inodes().on_returned(thread, -1);
-  for (const Lookup& miss : signal != call_returned ? misses_.take(thread) : std::vector<Lookup>())
-    attempt(thread, [&] { handlers_.on_lookup(miss, thread); });
   using enum AddedFilters::Stop;
   const AddedFilters::Stop stop = event == PTRACE_EVENT_SECCOMP ? trap
                                   : event == PTRACE_EVENT_STOP  ? job_control
@@ -326,12 +325,6 @@ bool Tracer::answers_query(pid_t thread, int descriptor, std::uint64_t address) 
                                             [this](auto& query) { answer(query); });
   } else if (descriptor == image::PlaceQuery::address) {
     family::edit_result<image::PlaceQuery>(thread, address, [this](auto& query) { answer(query); });
-  } else if (descriptor == image::MissQuery::address) {
-    using enum image::MissQuery::State;
-    misses_.answer(thread, address,
-                   extra_traps().lookups ? refused
-                   : is_durable_         ? noting
-                                         : allowed);
   } else if (descriptor == image::HiddenLinksQuery::address) {
     answer_hidden_links_query(thread, address);
   } else if (descriptor == image::OffsetQuery::address) {
@@ -589,7 +582,6 @@ void Tracer::on_gone(pid_t thread) {
   processes_.erase(thread);
   copying_.erase(thread);
   offsets_.on_gone(thread);
-  misses_.on_gone(thread);
   fatal_deliveries_.on_gone(thread);
   timed_waits_.on_gone(thread);
   cut_transfers_.on_gone(thread);

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "snapshot/files/missing_names.hpp"
+#include "snapshot/files/recording/lookup.hpp"
 #include "snapshot/files/recording/opened_inodes.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/image/fatal_signals.hpp"
@@ -19,7 +20,6 @@
 #include "snapshot/tracer/families/families.hpp"
 #include "snapshot/tracer/inherited_offsets.hpp"
 #include "snapshot/tracer/left_folder_calls.hpp"
-#include "snapshot/tracer/lookups.hpp"
 #include "snapshot/tracer/ordered_listings.hpp"
 #include "snapshot/tracer/room_waits.hpp"
 #include "snapshot/tracer/signal_reads.hpp"
@@ -57,7 +57,6 @@ class Tracer {
          Handlers handlers)
       : recorder_(recorder),
         drops_sigterm_(settings.drops_sigterm),
-        is_durable_(settings.durable),
         handlers_(std::move(handlers)),
         link_counts_(recorder.journals(), added_filters_, !settings.ignored.empty()),
         offsets_(std::move(offsets), settings.inherited),
@@ -148,7 +147,6 @@ class Tracer {
 
   Recorder& recorder_;
   bool drops_sigterm_;
-  bool is_durable_;
   bool was_signalled_ = false;
   Handlers handlers_;
   Views views_;
@@ -176,7 +174,6 @@ class Tracer {
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;
   MissingNames missing_names_;
-  NotedMisses misses_;
   OrderedListings ordered_listings_{recorder_.orders(), processes_};
   Turns turns_;
 };

@@ -31,7 +31,7 @@ bool wants_only_contents(const Lookup& lookup) {
 
 void Absences::on_missing(const Lookup& lookup, NodeId node, pid_t rank) {
   on_missing_exempt(lookup, rank);
-  misses_[rank].times[lookup.path] = lookup.missed_at.value_or(Clock::now());
+  misses_[rank].times[lookup.path] = Clock::now();
   const auto [found, is_new] = entries_.try_emplace({lookup.path, node});
   Entry& entry = found->second;
   if (is_new) {

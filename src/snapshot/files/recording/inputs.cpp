@@ -129,12 +129,11 @@ void Inputs::note_outcome(const Lookup& lookup, NodeId node, pid_t rank) {
   if (lookup.kind == Lookup::Kind::discards) listings_.on_discard(lookup, node, rank);
   absences_.note_name(lookup.path);
   if (lookup.kind == Lookup::Kind::discards) return absences_.forget(lookup.path);
-  const bool is_missing = lookup.missed_at && !changed_.contains(lookup.path);
-  if (const auto found = is_missing ? std::nullopt : cached_status_of(lookup.path)) {
+  if (const std::optional<Status> found = cached_status_of(lookup.path)) {
     absences_.forget(lookup.path);
     if ((!lookup.opens_file || !found->is_regular()) && !changed_.contains(lookup.path))
       note_seen(lookup.path, *found, node);
-  } else if (is_missing || is_absence(errno)) {
+  } else if (is_absence(errno)) {
     exemptions_.covers(lookup.path) ? absences_.on_missing_exempt(lookup, rank)
                                     : absences_.on_missing(lookup, node, rank);
   }

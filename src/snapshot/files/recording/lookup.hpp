@@ -5,7 +5,6 @@
 
 #include <string>
 
-#include "base/time.hpp"
 #include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
@@ -31,8 +30,7 @@ struct Lookup {
   pid_t thread = 0;
   bool follows = true;  // A symbolic link at the path's end.
   bool needs_folder = false;
-  bool opens_file = false;           // It is an open of the kind that `tests`.
-  std::optional<Instant> missed_at;  // Set if the call has already run, and found nothing.
+  bool opens_file = false;  // It is an open of the kind that `tests`.
 
   [[nodiscard]] bool executes() const { return call == SYS_execve || call == SYS_execveat; }
 };
